@@ -30,7 +30,7 @@ pub use custody::folders::{Folders, create_leftovers};
 pub use custody::{Custody, Header, Listing, Place};
 pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
 pub use native::{
-    Entry, NativeEngine, OldIndex, OldLayout, OldTables, OldVisitor, remove_old_index,
+    Entry, NativeEngine, OldIndex, OldLayout, OldTables, OldVisitor, Written, remove_old_index,
 };
 pub use rows::{Rows, SimpleBatch};
 pub use snapshots::{SNAPSHOT_MEMORY_DIVISOR, Snapshots};

@@ -8,7 +8,7 @@ use super::store::{Setting, Store};
 use super::twin::setting;
 use crate::SimpleBatch;
 
-const BUDGET: Budget = Budget { memory_bytes: 4 << 20, disk_reserve_bytes: 0 };
+const BUDGET: Budget = Budget::new(4 << 20, 0);
 const AMPLE: Budget = Budget { memory_bytes: 65 << 20, ..BUDGET };
 
 fn write(store: &Store, keys: impl Iterator<Item = u32>, value: Option<Vec<u8>>) {
@@ -137,7 +137,7 @@ fn a_clear_frees_a_full_disk_that_one_large_write_has_filled() {
 #[test]
 fn the_files_of_a_large_store_can_be_emptied_within_its_reserve() {
     for disk_reserve_bytes in [64 << 20, 512 << 20] {
-        let budget = Budget { memory_bytes: 1 << 30, disk_reserve_bytes };
+        let budget = Budget::new(1 << 30, disk_reserve_bytes);
         assert_eq!(budget.file_bytes(1 << 40), disk_reserve_bytes / 4);
     }
 }

@@ -7,9 +7,16 @@ pub struct Budget {
     pub memory_bytes: usize,
     /// With less than this free on the disk, commits are refused.
     pub disk_reserve_bytes: u64,
+    /// The store stands for one so many times as large, and has that much less of the memory and of the journal.
+    /// Partitions, leaves and steps keep their sizes. It is 1 except in benchmarks and tests.
+    pub scale: usize,
 }
 
 impl Budget {
+    pub const fn new(memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
+        Self { memory_bytes, disk_reserve_bytes, scale: 1 }
+    }
+
     /// For one of so many quarantined stores. A third of its share is for an appender's buffer and a record, which
     /// do not shrink with the budget.
     pub fn for_quarantine(self, sharers: usize) -> Self {
@@ -18,7 +25,7 @@ impl Budget {
 
     /// For the layers and the cache together. The rest is for buffers, merges and the collector's steps.
     pub fn kept_bytes(self) -> usize {
-        self.memory_bytes - (self.memory_bytes / 12).min(64 * MIB)
+        (self.memory_bytes - (self.memory_bytes / 12).min(64 * MIB)) / self.scale
     }
 
     /// The most for the layers. A store that is far beyond memory leaves more to the cache: a value that is
@@ -45,7 +52,8 @@ impl Budget {
 
     /// Replaying the journal must fit in memory and take seconds, and a small store should have small files.
     pub fn journal_bytes_max(self, live_bytes: u64) -> u64 {
-        (live_bytes / 4).clamp(self.file_bytes(0), self.kept_bytes().min(256 * MIB) as u64)
+        let bytes_max = self.kept_bytes().min(256 * MIB / self.scale) as u64;
+        (live_bytes / 4).clamp(self.file_bytes(0) / self.scale as u64, bytes_max)
     }
 
     /// The length at which a value file is closed. On a full disk, the collector must find room for all that is live in one.
@@ -56,6 +64,6 @@ impl Budget {
 
     /// The most bytes of values that are read through the kernel's cache: about the whole node's memory.
     pub fn buffered_value_bytes_max(self) -> u64 {
-        2 * self.memory_bytes as u64
+        (2 * self.memory_bytes / self.scale) as u64
     }
 }

@@ -113,7 +113,8 @@ impl Checkpoint {
         }
     }
 
-    pub fn write(&self, folder: &dyn Folder) -> io::Result<()> {
+    /// Says how many bytes it has written.
+    pub fn write(&self, folder: &dyn Folder) -> io::Result<u64> {
         let mut bytes = postcard::to_extend(self, vec![LAYOUT]).expect("a Vec takes any write");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         [NAME, COPY_NAME].iter().try_for_each(|name| {
@@ -122,6 +123,7 @@ impl Checkpoint {
             draft.sync()?;
             folder.rename(DRAFT_NAME, name)?;
             folder.sync()
-        })
+        })?;
+        Ok(2 * bytes.len() as u64)
     }
 }

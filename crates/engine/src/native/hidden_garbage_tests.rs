@@ -8,7 +8,7 @@ use super::store::Store;
 use super::twin::setting;
 use crate::{Direction, KEY_END, Limit, Rows, SimpleBatch};
 
-const BUDGET: Budget = Budget { memory_bytes: 4 << 20, disk_reserve_bytes: 0 };
+const BUDGET: Budget = Budget::new(4 << 20, 0);
 const ROWS: u32 = 60_000;
 
 fn key(row: u32) -> Vec<u8> {

@@ -148,13 +148,13 @@ impl Journal {
         Ok(())
     }
 
-    /// Begins a new segment if the last has `segment_bytes`.
+    /// Begins a new segment if the last has `segment_bytes`. Says how many bytes it has written.
     pub fn append(
         &mut self,
         segment_bytes: u64,
         payload: &[u8],
         overhead_bytes: u64,
-    ) -> io::Result<()> {
+    ) -> io::Result<u64> {
         let sequence = self.extent.last + 1;
         let last = self.extent.segments.values().next_back().filter(|_| self.open.is_some());
         if last.is_none_or(|it| it.file_bytes >= segment_bytes) {
@@ -186,7 +186,7 @@ impl Journal {
         segment.file_bytes += record.len() as u64;
         segment.overhead_bytes += overhead_bytes;
         self.extent.last = sequence;
-        Ok(())
+        Ok(record.len() as u64)
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

@@ -220,7 +220,7 @@ mod tests {
 
     #[test]
     fn scans_of_several_runs_with_clears_agree_with_a_map() {
-        let budget = Budget { memory_bytes: 256 << 10, disk_reserve_bytes: 0 };
+        let budget = Budget::new(256 << 10, 0);
         let store = Store::open(setting(&Arc::default(), budget), None).unwrap();
         let (mut random, mut model, mut runs_max) =
             (fastrand::Rng::with_seed(1), BTreeMap::new(), 0);

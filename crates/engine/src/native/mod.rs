@@ -63,3 +63,4 @@ pub use leaf::Entry;
 pub use old_index::{OldIndex, OldVisitor};
 pub use threads::NativeEngine;
 pub use twin::Twin;
+pub use writer::Written;

@@ -140,7 +140,7 @@ mod tests {
     }
 
     fn open(folder: &Arc<MemoryFolder>, memory_bytes: usize) -> Store {
-        let budget = Budget { memory_bytes, disk_reserve_bytes: 0 };
+        let budget = Budget::new(memory_bytes, 0);
         Store::open(setting(folder, budget), Some(Box::new(Bytes))).unwrap()
     }
 

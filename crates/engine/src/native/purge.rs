@@ -92,7 +92,7 @@ mod tests {
 
     /// The disk always has a tebibyte free.
     fn begin_purge(disk_reserve_bytes: u64) -> Store {
-        let budget = Budget { memory_bytes: 1 << 20, disk_reserve_bytes };
+        let budget = Budget::new(1 << 20, disk_reserve_bytes);
         let store = Store::open(setting(&Arc::default(), budget), None).unwrap();
         let rows = (0..200).map(|row| (vec![row], Some(vec![row; 10_000]))).collect();
         store.write(&SimpleBatch { clears: Vec::new(), rows }, &[]).unwrap();

@@ -20,7 +20,7 @@ use super::run::Run;
 use super::store::{Condition, Setting, Store};
 use super::streams::Streams;
 use super::upkeep::Upkeep;
-use super::writer::Writer;
+use super::writer::{Writer, Written};
 use crate::values::{self, ValueFiles};
 use crate::{EngineError, KEY_END, Result};
 
@@ -211,6 +211,7 @@ impl Writer {
             next_file,
             purge: None,
             metadata: checkpoint.metadata,
+            written: Written::default(),
             has_checkpoint: false,
             is_replaying: false,
             failure: None,

@@ -135,9 +135,10 @@ impl Store {
     ) -> Result<()> {
         let record = Arc::new(change.encode(rows));
         let segment_bytes = self.writer.lock().journal_bytes_max() / journal::SEGMENTS;
-        journal.append(segment_bytes, &record, change.overhead_bytes())?;
+        let bytes = journal.append(segment_bytes, &record, change.overhead_bytes())?;
         let (mut writer, sequence) = (self.writer.lock(), journal.extent.last);
         writer.journal.clone_from(&journal.extent);
+        writer.written.journal += bytes;
         synced.into_iter().for_each(|it| writer.take_back(it));
         writer.apply(sequence, &change.clears, rows, |_| true);
         change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));

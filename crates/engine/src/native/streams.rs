@@ -177,7 +177,12 @@ impl Appends<'_> {
 impl Writer {
     pub fn take_back(&mut self, synced: Synced) {
         for (number, bytes) in synced.files() {
-            self.files.get_mut(&number).expect("a file that is lent is not dead").bytes = bytes;
+            let file = self.files.get_mut(&number).expect("a file that is lent is not dead");
+            *match synced.stream {
+                Stream::NewValues | Stream::HotValues => &mut self.written.new_values,
+                Stream::MovedValues => &mut self.written.moved_values,
+                Stream::Runs => &mut self.written.runs,
+            } += bytes - std::mem::replace(&mut file.bytes, bytes);
         }
         let Synced { stream, last: Some(appender), .. } = synced else { return };
         self.streams.end_loans(stream);

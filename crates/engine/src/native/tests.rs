@@ -22,7 +22,7 @@ const WRITES: usize = 3000;
 
 /// For each write and the steps that follow it, the bytes that value files have grown by, and all their bytes.
 fn appended_bytes(memory_bytes: usize) -> Vec<(u64, u64)> {
-    let budget = Budget { memory_bytes, disk_reserve_bytes: 0 };
+    let budget = Budget::new(memory_bytes, 0);
     let store = Store::open(setting(&Arc::default(), budget), None).unwrap();
     let (mut random, mut lengths) = (Rng::with_seed(1), BTreeMap::new());
     let mut write = |notes: &[u32], stamp: usize| {

@@ -4,7 +4,7 @@
 //! to a pool. Writes have one thread, and so have the index's upkeep and the collector.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -22,6 +22,7 @@ use super::records::{Diagnose, Reach};
 use super::scrub::{self, Scrubber};
 use super::snapshot_folders::SnapshotFolders;
 use super::store::{Condition, Setting, Store};
+use super::writer::Written;
 use crate::custody::folders::{create_store, path_of};
 use crate::files::{Pace, RealFolder};
 use crate::pool::Pool;
@@ -79,9 +80,29 @@ impl NativeEngine {
     /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. With less than
     /// `disk_reserve_bytes` free, the node's cluster refuses commits.
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
-        let (path, budget) =
-            (path_of(&folder.into(), Place::Live), Budget { memory_bytes, disk_reserve_bytes });
-        Self::over(Slot::new(path, Condition::Sound, budget, Arc::default()))
+        Self::scale_model(&folder.into(), memory_bytes, disk_reserve_bytes, 1)
+    }
+
+    /// For benchmarks: a store that stands for one `scale` times as large, whose engine has `memory_bytes`. It gets
+    /// that much less memory and journal, so that its index is flushed and paged out as the large one's would be.
+    pub fn scale_model(
+        folder: &Path,
+        memory_bytes: usize,
+        disk_reserve_bytes: u64,
+        scale: usize,
+    ) -> Self {
+        let budget = Budget { memory_bytes, disk_reserve_bytes, scale };
+        Self::over(Slot::new(
+            path_of(folder, Place::Live),
+            Condition::Sound,
+            budget,
+            Arc::default(),
+        ))
+    }
+
+    /// What the live store has written since it was opened.
+    pub fn written(&self) -> Result<Written> {
+        self.slot.blocking(|running| Ok(running.store.writer.lock().written))
     }
 
     /// Lets the stores of this folder be RocksDB's. Otherwise such a store is refused, and left as it is.

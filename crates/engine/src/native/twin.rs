@@ -213,7 +213,7 @@ fn open_as(
     random: &mut Rng,
 ) -> Result<(Store, usize)> {
     let disk_reserve_bytes = if random.u8(..4) == 0 { 1 << 40 } else { 0 };
-    let budget = Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes };
+    let budget = Budget::new(8 << random.u8(10..18), disk_reserve_bytes);
     let store = Store::open(Setting { condition, ..setting(folder, budget) }, None)?;
     let metadata = store.metadata();
     Ok((

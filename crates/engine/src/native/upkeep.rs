@@ -208,9 +208,9 @@ impl<'a> Upkeep<'a> {
     pub fn checkpoint(&mut self) -> Result<()> {
         let checkpoint = self.draft_checkpoint();
         let dead = Vec::from_iter(self.dead_files.keys().copied());
-        self.unlocked(|store| {
+        self.written.checkpoints += self.unlocked(|store| {
             store.with_journal(|journal| Ok(journal.sync()?))?;
-            checkpoint.write(&*store.folder)?;
+            let bytes = checkpoint.write(&*store.folder)?;
             if store.is_sound() {
                 let mut old = store.index.records.unconverted.write();
                 old.release_before(checkpoint.converted_before())?;
@@ -218,7 +218,7 @@ impl<'a> Upkeep<'a> {
             let mut journal = store.journal.lock();
             let dropped = journal.drop_before(checkpoint.first_needed(), &store.free);
             store.writer.lock().journal.clone_from(&journal.extent);
-            Result::Ok(dropped?)
+            Result::Ok(dropped.map(|()| bytes)?)
         })?;
         self.has_checkpoint = true;
         for number in dead {

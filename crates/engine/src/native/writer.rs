@@ -22,6 +22,17 @@ use crate::{EngineError, Result};
 
 pub type Record = (Sequence, Arc<Vec<u8>>);
 
+/// The bytes that a store has written, with their padding.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Written {
+    pub new_values: u64,
+    /// The collector's copies.
+    pub moved_values: u64,
+    pub runs: u64,
+    pub journal: u64,
+    pub checkpoints: u64,
+}
+
 pub struct Writer {
     pub budget: Budget,
     pub index: Arc<Index>,
@@ -46,6 +57,7 @@ pub struct Writer {
     pub next_file: FileNumber,
     pub purge: Option<Purge>,
     pub metadata: Option<Vec<u8>>,
+    pub written: Written,
     pub has_checkpoint: bool,
     /// Whether replay has left records for its second pass. Until then a partition may only seem empty.
     pub is_replaying: bool,

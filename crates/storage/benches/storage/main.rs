@@ -26,6 +26,11 @@ use server::{BATCHES_PER_SECOND, Server, wait};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// It bounds the size of value files.
+const RESERVE_BYTES: u64 = 1 << 30;
+/// A window of this size is written in segments of five seconds at the default rate, as any larger one is.
+const BUSY_WINDOW_BYTES: usize = 400 << 20;
+
 #[derive(Parser)]
 struct Options {
     /// How much to load
@@ -34,6 +39,10 @@ struct Options {
     /// The node's memory budget
     #[arg(long, default_value = "2GiB")]
     memory: ByteSize,
+    /// Measure a scale model of a store of this size, such as 1TB. Its memory, its journal and its
+    /// window are cut down as its data is, so its index is flushed and paged out as the large one's
+    #[arg(long)]
+    stands_for: Option<ByteSize>,
     /// Saves a second. The default is one of ten servers' share of 20,000
     #[arg(long, default_value_t = 6000)]
     rate: u64,
@@ -58,8 +67,19 @@ fn main() {
     let options = Options::parse();
     let folder = tempfile::tempdir().expect("a temporary folder");
     let memory = roles_bytes(options.memory.as_u64());
-    let engine = Rc::new(NativeEngine::new(folder.path(), Share::Engine.of(memory), 0));
-    let mut server = Server::new(engine.clone(), Share::Cache.of(memory), Share::Window.of(memory));
+    let scale =
+        options.stands_for.map_or(1, |it| (it.as_u64() / options.data.as_u64()).max(1) as usize);
+    let engine = Rc::new(NativeEngine::scale_model(
+        folder.path(),
+        Share::Engine.of(memory),
+        RESERVE_BYTES,
+        scale,
+    ));
+    let window_bytes = match scale {
+        1 => Share::Window.of(memory),
+        _ => Share::Window.of(memory).min(BUSY_WINDOW_BYTES) / scale,
+    };
+    let mut server = Server::new(engine.clone(), Share::Cache.of(memory), window_bytes);
 
     let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
     let mut job = Job::new(folders);

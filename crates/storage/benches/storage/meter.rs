@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use ledgerline_engine::Written;
 use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -16,6 +17,7 @@ pub struct Reading {
     total_time: Duration,
     /// What was given to `write`, so that a memory-backed disk counts too.
     written_bytes: u64,
+    by_kind: Written,
     disk_read_bytes: u64,
     cold_reads: u64,
     sent_bytes: u64,
@@ -29,6 +31,7 @@ impl Reading {
             times: thread_times(),
             total_time: time(ClockId::ProcessCPUTime),
             written_bytes: count("wchar: ").unwrap_or(0),
+            by_kind: server.written(),
             disk_read_bytes: count("read_bytes: ").unwrap_or(0),
             cold_reads: server.cold_reads,
             sent_bytes: server.sent_bytes,
@@ -45,13 +48,20 @@ impl Reading {
             format!("{name} {:.1}", micros(time.saturating_sub(before)))
         });
         format!(
-            "{:.0} B sent, written {:.2} times; {:.2} cold reads, {:.0} B from disk; {:.1} µs ({})",
+            "{:.0} B sent, written {:.2} times; {:.2} cold reads, {:.0} B from disk; {:.1} µs ({})\n  \
+             bytes of new values {:.0}, moved values {:.0}, index {:.0} (runs {:.0}, journal {:.0}, checkpoints {:.0})",
             each(|reading| reading.sent_bytes),
             each(|reading| reading.written_bytes) / each(|reading| reading.sent_bytes),
             each(|reading| reading.cold_reads),
             each(|reading| reading.disk_read_bytes),
             micros(now.total_time - self.total_time),
             threads.collect::<Vec<_>>().join(", "),
+            each(|it| it.by_kind.new_values),
+            each(|it| it.by_kind.moved_values),
+            each(|it| it.by_kind.runs + it.by_kind.journal + it.by_kind.checkpoints),
+            each(|it| it.by_kind.runs),
+            each(|it| it.by_kind.journal),
+            each(|it| it.by_kind.checkpoints),
         )
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::executor::block_on;
-use ledgerline_engine::{Cached, Engine, Limit, NativeEngine, Pending, Rows};
+use ledgerline_engine::{Cached, Engine, Limit, NativeEngine, Pending, Rows, Written};
 use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{BatchId, KeyRange, MutationsBuilder, Version};
@@ -40,6 +40,10 @@ impl Server {
         let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, window_bytes);
         let (writing, freeing, synced) = Default::default();
         Self { store, engine, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }
+    }
+
+    pub fn written(&self) -> Written {
+        self.engine.written().expect("the engine works")
     }
 
     /// The keys and values that it holds.
