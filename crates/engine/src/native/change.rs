@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::delta::Delta;
 use super::journal::Sequence;
-use super::layer::{CLEAR_OVERHEAD_BYTES, Edit, KeyRange, borrowed, overlap};
+use super::layer::{CLEAR_OVERHEAD_BYTES, Edit, borrowed, overlap};
 use super::leaf::{self, Entry, Row, Tombstones};
+use super::merge_policy::delta_bytes_max;
 use super::partition::Partition;
 use super::usage::Tally;
 use crate::values::{Cache, FileNumber};
@@ -50,30 +52,44 @@ impl<'a> Change<'a> {
 }
 
 /// How a partition differs from its runs.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Unflushed {
     /// The first record of the journal that has changed it.
     pub since: Option<Sequence>,
+    /// What it counts as live, less what its runs point to.
     pub tally: Tally,
     /// How many tombstones it was given while it was paged out.
     pub deleted_rows: u64,
+    /// Empty while it is paged out. `None` if so much has changed that the next flush writes all rows.
+    pub delta: Option<Delta>,
+}
+
+impl Default for Unflushed {
+    fn default() -> Self {
+        Self {
+            since: None,
+            tally: Tally::default(),
+            deleted_rows: 0,
+            delta: Some(Delta::default()),
+        }
+    }
 }
 
 /// A change of one partition, which is prepared while readers go on.
-pub struct Prepared {
+pub struct Prepared<'a> {
     edit: Edit,
-    /// What it clears in the runs.
-    hidden: Option<KeyRange>,
-    deleted_rows: u64,
+    clear: Option<Range<&'a [u8]>>,
+    /// With a clear, those that it spares.
+    rows: &'a [Row<'a>],
     pub tally: Tally,
 }
 
-impl Prepared {
+impl<'a> Prepared<'a> {
     /// Prepares to put in `rows`, or with a `clear` to take all others of that range out. `None` if nothing changes.
     pub fn new(
         partition: &Partition,
-        rows: &[Row],
-        clear: Option<Range<&[u8]>>,
+        rows: &'a [Row<'a>],
+        clear: Option<Range<&'a [u8]>>,
         cache: &Cache,
     ) -> Option<Self> {
         let (Partition { layer, is_resident, .. }, mut tally) = (partition, Tally::default());
@@ -81,31 +97,43 @@ impl Prepared {
             tally.count(entry, -1);
             entry.pointer().inspect(|pointer| cache.remove(*pointer));
         };
-        let (edit, hidden, deleted_rows) = match clear.map(|it| overlap(it, partition.range())) {
+        let (edit, rows) = match clear.clone().map(|it| overlap(it, partition.range())) {
             Some(clear) if clear.is_empty() => return None,
             Some(clear) => {
-                let edit = layer.clearing(clear.clone(), rows_in(rows, clear.clone()), on_dropped);
-                (edit, (!is_resident).then(|| clear.start.into()..clear.end.into()), 0)
+                let spared = rows_in(rows, clear.clone());
+                (layer.clearing(clear, spared, on_dropped), spared)
             }
             None => {
                 let tombstones = if *is_resident { Tombstones::Drop } else { Tombstones::Keep };
                 let edit = layer.merging(rows, tombstones, on_dropped);
                 rows.iter().for_each(|row| tally.count(row.1, 1));
-                let deleted = rows.iter().filter(|row| !is_resident && row.1 == Entry::Deleted);
-                (edit, None, deleted.count() as u64)
+                (edit, rows)
             }
         };
-        let is_needed = !edit.is_empty() || hidden.is_some();
-        is_needed.then_some(Self { edit, hidden, deleted_rows, tally })
+        let is_needed = !edit.is_empty() || (clear.is_some() && !is_resident);
+        is_needed.then_some(Self { edit, clear, rows, tally })
     }
 
     /// Only moves pointers. The old leaves are freed with `self`.
-    pub fn install(&mut self, sequence: Sequence, to: &mut Partition, unflushed: &mut Unflushed) {
+    pub fn install(&mut self, to: &mut Partition) {
         to.layer.install(&mut self.edit);
-        self.hidden.iter().for_each(|range| to.layer.add_clear(borrowed(range)));
+        if let Some(clear) = self.clear.clone().filter(|_| !to.is_resident) {
+            to.layer.add_clear(overlap(clear, borrowed(&to.range)));
+        }
+    }
+
+    /// Takes note of what has been installed in `partition`. Readers need not wait for this.
+    pub fn note(&self, sequence: Sequence, partition: &Partition, unflushed: &mut Unflushed) {
         unflushed.tally.absorb(&self.tally, 1);
         unflushed.since.get_or_insert(sequence);
-        unflushed.deleted_rows += self.deleted_rows;
+        if partition.is_resident {
+            let clear = self.clear.clone().map(|it| overlap(it, partition.range()));
+            let add = |it: Delta| it.with(sequence, clear, self.rows, delta_bytes_max(partition));
+            unflushed.delta = unflushed.delta.take().and_then(add);
+        } else if self.clear.is_none() {
+            let deleted = self.rows.iter().filter(|row| row.1 == Entry::Deleted);
+            unflushed.deleted_rows += deleted.count() as u64;
+        }
     }
 }
 

@@ -1,14 +1,18 @@
 //! Moving partitions between memory and the disk: flushing, splitting, paging out and loading.
 //!
 //! A flush or a load works on a partition as it was when the writer's lock was let go. The result is then given
-//! the changes that came meanwhile, before it takes that partition's place.
+//! the changes that came meanwhile, before it takes that partition's place. The flush of a [`Delta`] changes only the
+//! runs, and what came meanwhile stays in the delta.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
 use super::change::{Change, Prepared, Unflushed, rows_in};
+use super::delta::Delta;
 use super::layer::Layer;
-use super::leaf::{self, Decoded, Tombstones};
+use super::leaf::{self, Decoded, Entry, Tombstones};
+use super::merge_policy::{delta_bytes_max, runs_to_keep_paged_out, runs_to_keep_resident};
 use super::partition::Partition;
 use super::run::Run;
 use super::store::Store;
@@ -18,8 +22,6 @@ use super::usage::Tally;
 use super::writer::{Record, Writer};
 use crate::{KEY_END, Result};
 
-/// The most runs that a read has to look at.
-const RUNS_MAX: usize = 6;
 /// Leaves that deletes have left smaller than this on average are packed anew.
 const LEAF_BYTES_MIN: usize = 700;
 
@@ -31,22 +33,42 @@ pub enum Merge {
     AndPageOut,
 }
 
+/// What a flush writes for one partition.
+enum Source {
+    /// Its layer, whose [tally](Unflushed::tally) is given. The result takes the partition's place.
+    Layer(Arc<Partition>, Tally),
+    /// The delta of a resident one, of which only the range and the runs are given. Its layer stays where it is.
+    Delta { partition: Partition, delta: Delta, kept: usize },
+}
+
 /// What is to take a partition's place.
 struct Successor {
     place: usize,
     parts: Vec<(Partition, Unflushed)>,
-    /// The change of the live bytes, from what the runs of the old partition point to.
-    tally: Tally,
+    /// What their runs point to, less what those of the old partition do.
+    flushed: Tally,
+}
+
+/// The runs of a resident partition, once they have the first `bytes` of its delta.
+struct FlushedDelta {
+    place: usize,
+    bytes: usize,
+    runs: Vec<Run>,
+    /// What they point to, less what the old ones do.
+    flushed: Tally,
 }
 
 impl Upkeep<'_> {
     /// Flushes the first of the partitions at `places`, as many as make up `bytes_max`. Places change.
     pub fn flush(&mut self, places: &[usize], merge: Merge, bytes_max: usize) -> Result<()> {
-        let mut layer_bytes = 0;
+        let mut source_bytes = 0;
         let sources = Vec::from_iter(places.iter().map_while(|&place| {
-            let old = Some(self.partition(place)).filter(|_| layer_bytes <= bytes_max)?;
-            layer_bytes += old.layer.bytes();
-            Some((place, old, self.unflushed[place].tally.clone()))
+            let source = (source_bytes <= bytes_max).then(|| self.source(place, merge))?;
+            source_bytes += match &source {
+                Source::Layer(old, _) => old.layer.bytes(),
+                Source::Delta { delta, .. } => delta.bytes(),
+            };
+            Some((place, source))
         }));
         let mut flush = Flush {
             store: self.store,
@@ -55,76 +77,142 @@ impl Upkeep<'_> {
             keeps_cached: self.memory.used + self.memory.paged_out > self.memory_limit() / 2,
             merge_divisor_max: if self.memory.paged_out > 2 * self.memory.used { 8 } else { 3 },
             work_bytes: 0,
+            successors: Vec::new(),
+            deltas: Vec::new(),
         };
         let write = |appends: &mut Appends| {
-            let mut successors = Vec::new();
-            for (place, old, mut tally) in sources {
-                let parts = flush.write_runs(&old, &mut tally, appends)?;
-                let parts = parts.into_iter().map(|it| (it, Unflushed::default())).collect();
-                successors.push(Successor { place, parts, tally });
+            for (place, source) in sources {
+                flush.write(place, source, appends)?;
                 if flush.work_bytes >= bytes_max {
                     break;
                 }
             }
-            Ok(successors)
+            Ok(())
         };
         let changes = self.watch();
-        let (successors, synced) = self.unlocked(|store| store.append(Stream::Runs, 0, write))?;
+        let ((), synced) = self.unlocked(|store| store.append(Stream::Runs, 0, write))?;
         self.take_back(synced);
-        self.succeed(successors, changes);
+        flush.deltas.into_iter().for_each(|it| self.install_runs(it));
+        self.succeed(flush.successors, changes);
         if !self.is_replaying {
             self.join_empty_partitions();
         }
         Ok(())
     }
 
+    fn source(&self, place: usize, merge: Merge) -> Source {
+        let (old, unflushed) = (self.partition(place), &self.unflushed[place]);
+        // Only a whole flush splits a partition, or spares it the reading of runs that may be damaged.
+        let may_be_partial = old.is_resident
+            && merge == Merge::AsNeeded
+            && self.store.is_sound()
+            && !old.needs_old_index()
+            && self.large_bytes(&old).is_none();
+        if let Some(delta) = unflushed.delta.as_ref().filter(|_| may_be_partial)
+            && let kept @ 1.. = runs_to_keep_resident(&old, delta.bytes() as u64)
+        {
+            return Source::Delta {
+                partition: old.paged_out(Layer::default()),
+                delta: delta.clone(),
+                kept,
+            };
+        }
+        Source::Layer(old, unflushed.tally.clone())
+    }
+
     pub fn load(&mut self, place: usize) -> Result<()> {
         let (old, mut own) = (self.partition(place), self.unflushed[place].clone());
         let changes = self.watch();
         let layer = self.unlocked(|store| {
+            let is_small = old.layer.bytes() <= delta_bytes_max(&old);
+            own.delta = is_small.then(|| Delta::of(&old.layer, own.since.unwrap_or_default()));
             old.merge(0, &store.index.records, &mut |entry| own.tally.count(entry, -1))
         })?;
-        let (new, tally) =
-            (Partition { layer, is_resident: true, ..(*old).clone() }, own.tally.clone());
-        self.succeed(vec![Successor { place, parts: vec![(new, own)], tally }], changes);
+        let parts = vec![(Partition { layer, is_resident: true, ..(*old).clone() }, own)];
+        self.succeed(vec![Successor { place, parts, flushed: Tally::default() }], changes);
         Ok(())
     }
 }
 
 impl Writer {
-    /// Frees the layer of a resident partition that has been flushed.
+    /// Frees the layer of a resident partition that has a delta. It writes nothing.
     pub fn page_out(&mut self, place: usize) {
         let (old, unflushed) = (self.partition(place), &self.unflushed[place]);
-        assert!(unflushed.since.is_none(), "the runs lack some changes");
-        unflushed.tally.apply(&mut self.files, -1);
-        let new = Partition::new(old.range.clone(), old.runs.clone());
-        self.replace(place..place + 1, vec![(new, Unflushed::default())]);
+        let delta = unflushed.delta.as_ref().expect("the runs lack some changes");
+        let layer = delta.to_layer(old.range());
+        let entries = layer.leaves().flat_map(|leaf| leaf::entries(leaf));
+        let own = Unflushed {
+            since: unflushed.since,
+            tally: Tally::of(&layer),
+            deleted_rows: entries.filter(|it| *it == Entry::Deleted).count() as u64,
+            ..Unflushed::default()
+        };
+        let parts = vec![(old.paged_out(layer), own)];
+        self.install(Successor { place, parts, flushed: Tally::default() });
+    }
+
+    /// About how much the next flush of a partition writes, without its merges.
+    pub fn unflushed_bytes(&self, place: usize) -> usize {
+        let partition = &self.index.partitions.read()[place];
+        let delta = self.unflushed[place].delta.as_ref().filter(|_| partition.is_resident);
+        delta.map_or(partition.layer.bytes(), Delta::bytes)
+    }
+
+    fn install_runs(&mut self, FlushedDelta { place, bytes, runs, mut flushed }: FlushedDelta) {
+        // If writes have made the delta too large meanwhile, the new run is garbage, and the next flush is whole.
+        let Some((rest, since)) = self.unflushed[place].delta.as_ref().map(|it| it.after(bytes))
+        else {
+            return;
+        };
+        self.written.deltas += runs.last().map_or(0, |run| run.bytes);
+        let mut grown = Tally::default();
+        grown.count_runs(&runs, 1);
+        grown.count_runs(&self.partition(place).runs, -1);
+        self.change(place..place + 1, |writer| {
+            Arc::make_mut(&mut writer.index.partitions.write()[place]).runs = runs;
+            let unflushed = &mut writer.unflushed[place];
+            (unflushed.delta, unflushed.since) = (Some(rest), since);
+            unflushed.tally.absorb(&flushed, -1);
+        });
+        grown.apply(&mut self.files, 1);
+        flushed.absorb(&grown, 1);
+        flushed.apply_flushed(&mut self.files);
     }
 
     fn succeed(&mut self, mut successors: Vec<Successor>, changes: Receiver<Record>) {
         let (cache, mut decoded) = (self.index.records.files.cache(), Decoded::default());
+        if successors.is_empty() {
+            return;
+        }
         for (sequence, record) in changes.try_iter() {
             let (change, rows) = Change::decode(&record);
             let rows = Vec::from_iter(decoded.rows(rows, &[]..KEY_END));
-            for Successor { parts, tally, .. } in &mut successors {
+            for Successor { parts, .. } in &mut successors {
                 for (part, unflushed) in parts {
                     let rows = rows_in(&rows, part.range());
                     let clears = change.clears.iter().map(|&(start, end)| Some(start..end));
                     for clear in [None].into_iter().chain(clears) {
                         if let Some(mut prepared) = Prepared::new(part, rows, clear, cache) {
-                            prepared.install(sequence, part, unflushed);
-                            tally.absorb(&prepared.tally, 1);
+                            prepared.install(part);
+                            prepared.note(sequence, part, unflushed);
                         }
                     }
                 }
             }
         }
         successors.sort_by_key(|it| it.place);
-        for Successor { place, parts, mut tally } in successors.into_iter().rev() {
-            tally.absorb(&self.unflushed[place].tally, -1);
-            tally.apply(&mut self.files, 1);
-            self.replace(place..place + 1, parts);
-        }
+        successors.into_iter().rev().for_each(|it| self.install(it));
+    }
+
+    fn install(&mut self, Successor { place, parts, mut flushed }: Successor) {
+        flushed.count_runs(&self.partition(place).runs, -1);
+        parts.iter().for_each(|(part, _)| flushed.count_runs(&part.runs, 1));
+        flushed.apply_flushed(&mut self.files);
+        let mut live = flushed;
+        live.absorb(&self.unflushed[place].tally, -1);
+        parts.iter().for_each(|(_, unflushed)| live.absorb(&unflushed.tally, 1));
+        live.apply(&mut self.files, 1);
+        self.replace(place..place + 1, parts);
     }
 
     /// Gives the range of each empty partition to the one before. If that replays older changes of the range, they
@@ -155,30 +243,57 @@ struct Flush<'a> {
     keeps_cached: bool,
     /// How much it has read or written.
     work_bytes: usize,
+    successors: Vec<Successor>,
+    deltas: Vec<FlushedDelta>,
 }
 
 impl Flush<'_> {
+    fn write(&mut self, place: usize, source: Source, appends: &mut Appends) -> Result<()> {
+        let records = &self.store.index.records;
+        match source {
+            Source::Layer(old, mut flushed) => {
+                let (kept, cleared_rows) = if old.is_resident || self.merge == Merge::Whole {
+                    (0, 0)
+                } else if self.store.is_sound() {
+                    let cleared_rows = old.cleared_rows(records)?;
+                    (
+                        runs_to_keep_paged_out(&old, cleared_rows, self.merge_divisor_max),
+                        cleared_rows,
+                    )
+                } else {
+                    (old.runs.len(), 0)
+                };
+                let parts = self.write_runs(&old, (kept, cleared_rows), &mut flushed, appends)?;
+                let parts = parts.into_iter().map(|it| (it, Unflushed::default())).collect();
+                self.successors.push(Successor { place, parts, flushed });
+            }
+            Source::Delta { mut partition, delta, kept } => {
+                partition.layer = delta.to_layer(partition.range());
+                let (mut flushed, cleared_rows) =
+                    (Tally::of(&partition.layer), partition.cleared_rows(records)?);
+                let mut parts =
+                    self.write_runs(&partition, (kept, cleared_rows), &mut flushed, appends)?;
+                let runs = parts.pop().expect("it has kept a run").runs;
+                self.deltas.push(FlushedDelta { place, bytes: delta.bytes(), runs, flushed });
+            }
+        }
+        Ok(())
+    }
+
+    /// Merges the layer of `old` with all runs but the `kept` oldest, and takes the rows that this drops off `tally`.
     fn write_runs(
         &mut self,
         old: &Partition,
+        (kept, cleared_rows): (usize, u64),
         tally: &mut Tally,
         appends: &mut Appends,
     ) -> Result<Vec<Partition>> {
         let records = &self.store.index.records;
-        let (kept, cleared_rows) = if old.is_resident || self.merge == Merge::Whole {
-            (0, 0)
-        } else if self.store.is_sound() {
-            let cleared_rows = old.cleared_rows(records)?;
-            (runs_to_keep(old, cleared_rows, self.merge_divisor_max), cleared_rows)
-        } else {
-            (old.runs.len(), 0)
-        };
         let layer = match old.is_resident {
             true => old.layer.clone(),
             false => old.merge(kept, records, &mut |entry| tally.count(entry, -1))?,
         };
         let merged = &old.runs[kept..];
-        merged.iter().for_each(|run| tally.add(run.directory.file, -(run.bytes as i64)));
         self.work_bytes += layer.bytes().max(merged.iter().map(|run| run.bytes as usize).sum());
         let (mut parts, tombstones) = match kept {
             0 => (split(old, packed(old, layer), self.partition_bytes), Tombstones::Drop),
@@ -201,7 +316,6 @@ impl Flush<'_> {
                 let before = merged.iter().map(|run| run.deleted_rows).sum();
                 run.deleted_rows = run.deleted_rows.max(before) + cleared_rows;
             }
-            tally.add(run.directory.file, run.bytes as i64);
             part.runs.push(run);
             part.heat.store(heat, Relaxed);
             if !old.is_resident || self.merge == Merge::AndPageOut {
@@ -210,33 +324,6 @@ impl Flush<'_> {
         }
         Ok(parts)
     }
-}
-
-/// Size-tiered merging: a run is merged once the newer ones add up to its size. All are merged once the newer
-/// ones may have made a third of the oldest garbage, large values included. The collector cannot see that garbage,
-/// so a store that is mostly paged out merges sooner, where its runs are small beside their values.
-fn runs_to_keep(partition: &Partition, cleared_rows: u64, divisor_max: u64) -> usize {
-    let (oldest, newer) = partition.runs.split_first().expect("it is paged out");
-    let (mut deleted_rows, mut new_bytes) = (cleared_rows, partition.layer.bytes() as u64);
-    for entry in partition.layer.leaves().flat_map(|leaf| leaf::entries(leaf)) {
-        deleted_rows += u64::from(entry == leaf::Entry::Deleted);
-        new_bytes += entry.pointer().map_or(0, |pointer| pointer.record_bytes());
-    }
-    for run in newer {
-        deleted_rows += run.deleted_rows;
-        new_bytes += run.bytes + run.value_bytes;
-    }
-    let old_bytes = oldest.bytes + oldest.value_bytes;
-    let divisor = (old_bytes / oldest.bytes.max(1) / 2).clamp(3, divisor_max);
-    if divisor * (new_bytes + deleted_rows * (old_bytes / oldest.rows)) >= old_bytes {
-        return 0;
-    }
-    let (mut kept, mut bytes) = (partition.runs.len(), partition.layer.bytes() as u64);
-    while kept > 0 && (kept >= RUNS_MAX || partition.runs[kept - 1].bytes <= bytes) {
-        kept -= 1;
-        bytes += partition.runs[kept].bytes;
-    }
-    kept
 }
 
 fn packed(partition: &Partition, layer: Layer) -> Layer {

@@ -1,6 +1,7 @@
 //! Running totals of what the partitions take in memory, so that a write looks only at those that it changes.
 
 use super::change::Unflushed;
+use super::delta::Delta;
 use super::partition::Partition;
 use super::writer::Writer;
 
@@ -26,7 +27,8 @@ impl Memory {
             true => (0, 0),
             false => (partition.layer.bytes(), loaded_bytes(partition)),
         };
-        let used = fixed + partition.layer.bytes() + unflushed.tally.memory_bytes();
+        let delta = unflushed.delta.as_ref().map_or(0, Delta::memory_bytes);
+        let used = fixed + partition.layer.bytes() + unflushed.tally.memory_bytes() + delta;
         Self { used, fixed, deltas, paged_out }
     }
 

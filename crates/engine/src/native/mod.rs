@@ -6,8 +6,8 @@
 //!
 //! ```text
 //!  threads ─▶ store ─▶ index ─▶ partition ─▶ layer (memory), run (disk) ─▶ leaf
-//!               ├────▶ streams (value files), journal, writer ─▶ change, usage
-//!               ├────▶ upkeep: which partitions to flush, load or page out ─▶ flush, checkpoint
+//!               ├────▶ streams (value files), journal, writer ─▶ change, delta, usage
+//!               ├────▶ upkeep: which partitions to flush, load or page out ─▶ flush, merge_policy, checkpoint
 //!               └────▶ collector: empties files that are mostly garbage, or all of them in a purge ─▶ census
 //! ```
 //!
@@ -26,6 +26,9 @@ mod change;
 mod checkpoint;
 mod collector;
 mod conversion;
+mod delta;
+#[cfg(test)]
+mod delta_tests;
 mod file_age;
 mod flush;
 #[cfg(test)]
@@ -36,6 +39,7 @@ mod journal_extent;
 mod layer;
 mod leaf;
 mod memory;
+mod merge_policy;
 mod merging_scan;
 mod old_index;
 mod parity;

@@ -1,7 +1,7 @@
 //! A partition: a range of keys, with one layer in memory over a few runs on disk.
 //!
 //! If it is *resident*, the layer has all its rows, and reads ignore the runs. If it is *paged out*, the layer has
-//! only the changes since the last flush, so that a write reads nothing.
+//! only the changes since the last flush, so that a write reads nothing. The runs are alike either way.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -37,6 +37,11 @@ impl Partition {
         let layer = Layer::new(borrowed(&range));
         let (heat, is_sparse) = Default::default();
         Self { range, layer, is_resident: runs.is_empty(), runs, heat, is_sparse }
+    }
+
+    /// The same partition, paged out, with these `changes` to its runs.
+    pub fn paged_out(&self, changes: Layer) -> Self {
+        Self { layer: changes, ..Self::new(self.range.clone(), self.runs.clone()) }
     }
 
     pub fn range(&self) -> Range<&[u8]> {

@@ -187,6 +187,8 @@ impl Writer {
         let files = ValueFiles::open(setting.folder.clone())?;
         let next_file =
             files.list()?.keys().map(|number| number + 1).fold(checkpoint.next_file, u64::max);
+        let mut usage = checkpoint.files;
+        usage.values_mut().for_each(|file| file.flushed_bytes = file.live_bytes);
         let (mut partitions, mut start) = (Vec::new(), Vec::new());
         for stored in checkpoint.partitions {
             let range = std::mem::replace(&mut start, stored.end.clone())..stored.end;
@@ -202,7 +204,7 @@ impl Writer {
             unflushed: partitions.iter().map(|_| Unflushed::default()).collect(),
             index: Arc::new(Index { partitions: partitions.into(), records }),
             journal: Extent::default(),
-            files: checkpoint.files,
+            files: usage,
             streams: Streams::default(),
             collected_bytes: 0,
             earned_bytes: 0,

@@ -64,6 +64,11 @@ impl Twin {
         survivors
     }
 
+    #[cfg(test)]
+    pub fn written(&self) -> crate::Written {
+        self.store.writer.lock().written
+    }
+
     pub fn is_cold(&self, key: &[u8]) -> bool {
         self.store.index.get_cached(key, &mut Vec::new()) == Cached::Cold
     }

@@ -269,7 +269,7 @@ impl<'a> Upkeep<'a> {
     fn flush_ahead(&mut self) -> Result<bool> {
         let due_bytes = self.journal_bytes_max() / SEGMENTS * (SEGMENTS - 2);
         let oldest = self.ranked(|_, unflushed| unflushed.since);
-        let work = |place: &usize| self.index.partitions.read()[*place].layer.bytes() as f64;
+        let work = |place: &usize| self.unflushed_bytes(*place) as f64;
         let rate = (1.25 * oldest.iter().map(work).sum::<f64>() / due_bytes as f64).max(1.0);
         let mut work_before = 0.0;
         let late = oldest.iter().position(|place| {
@@ -420,9 +420,9 @@ impl<'a> Upkeep<'a> {
     /// Pages out the first of `places`. If that takes a flush, the next ones share its sync.
     fn evict(&mut self, places: &[usize]) -> Result<bool> {
         match places.first() {
-            Some(&place) if self.unflushed[place].since.is_none() => self.page_out(place),
+            Some(&place) if self.unflushed[place].delta.is_some() => self.page_out(place),
             Some(_) => {
-                let changed = places.iter().take_while(|it| self.unflushed[**it].since.is_some());
+                let changed = places.iter().take_while(|it| self.unflushed[**it].delta.is_none());
                 self.flush(&places[..changed.count()], Merge::AndPageOut, self.budget.step_bytes())?
             }
             None => return Ok(false),

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
+use parking_lot::RwLockWriteGuard;
+
 use super::budget::Budget;
 use super::change::{Prepared, Unflushed, rows_in};
 use super::checkpoint::{Checkpoint, StoredPartition};
@@ -29,6 +31,8 @@ pub struct Written {
     /// The collector's copies.
     pub moved_values: u64,
     pub runs: u64,
+    /// The part of `runs` that has spared resident partitions a whole flush.
+    pub deltas: u64,
     pub journal: u64,
     pub checkpoints: u64,
 }
@@ -133,8 +137,10 @@ impl Writer {
         let prepared = Prepared::new(&self.partition(place), rows, clear, cache);
         let Some(mut prepared) = prepared else { return };
         self.change(place..place + 1, |writer| {
-            let partition = &mut writer.index.partitions.write()[place];
-            prepared.install(sequence, Arc::make_mut(partition), &mut writer.unflushed[place]);
+            let mut partitions = writer.index.partitions.write();
+            prepared.install(Arc::make_mut(&mut partitions[place]));
+            let partitions = RwLockWriteGuard::downgrade(partitions);
+            prepared.note(sequence, &partitions[place], &mut writer.unflushed[place]);
         });
         prepared.tally.apply(&mut self.files, 1);
     }
@@ -151,7 +157,14 @@ impl Writer {
 
     pub fn draft_checkpoint(&self) -> Checkpoint {
         let (sequence, mut files) = (self.journal.last, self.files.clone());
-        self.unflushed.iter().for_each(|unflushed| unflushed.tally.apply(&mut files, -1));
+        if cfg!(test) {
+            self.unflushed.iter().for_each(|unflushed| unflushed.tally.apply(&mut files, -1));
+            assert!(
+                files.values().all(|it| it.live_bytes == it.flushed_bytes),
+                "a flush was not counted"
+            );
+        }
+        files.values_mut().for_each(|file| file.live_bytes = file.flushed_bytes);
         let store = |(partition, unflushed): (&Arc<Partition>, &Unflushed)| StoredPartition {
             end: partition.range.end.clone(),
             replay_from: unflushed.since.unwrap_or(sequence + 1),
