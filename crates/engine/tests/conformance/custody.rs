@@ -16,7 +16,8 @@ const MOMENTS_OF_A_KIND: usize = 100;
 const KEPT: Place = Place::Kept(1);
 
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
-    let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
+    let (mut owner, mount) =
+        (Owner::new(seed, subject.load), Mount::new(Tree::new(sector_bytes)).unwrap());
     let stores = subject.stores(&mount.stores(), 0);
     let header = |place, bytes| Header { place, owner: vec![7; bytes] };
     let check_step = |owner: &mut Owner, name: &str, step: &dyn Fn() -> Pending<()>| {

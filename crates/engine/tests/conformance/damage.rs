@@ -54,7 +54,8 @@ impl Damage {
 
 /// Tries each damage on each kind of file, in a store whose power was cut as soon as it was durable.
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
-    let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
+    let (mut owner, mount) =
+        (Owner::new(seed, subject.load), Mount::new(Tree::new(sector_bytes)).unwrap());
     let engine = subject.engine(&mount.stores(), 0);
     owner.open(&*engine).unwrap();
     let mut moments = Vec::new();

@@ -25,12 +25,14 @@ mod tree;
 mod volume;
 
 use ledgerline_engine::NativeEngine;
+use model::Load;
 use subject::{Subject, during, has_fuse, run};
 
 const NATIVE: Subject = Subject {
     open: |folder, bytes| {
         Box::new(NativeEngine::new(folder, bytes, bytes as u64 / 2).into_custody())
     },
+    load: Load::Heavy,
     files_with_rows: &[".values", ".journal", "CHECKPOINT"],
     cuts_expected: &[
         "sync .values",
@@ -41,6 +43,28 @@ const NATIVE: Subject = Subject {
         "rename to CHECKPOINT",
     ],
 };
+
+/// Its index fits in the larger memory and half fits in the smaller, so resident partitions flush their deltas, and are
+/// paged out with them.
+const SPARSE: Subject = Subject {
+    open: |folder, bytes| Box::new(sparse_engine(folder, bytes).into_custody()),
+    load: Load::Sparse,
+    ..NATIVE
+};
+
+fn sparse_engine(folder: &std::path::Path, bytes: usize) -> NativeEngine {
+    let bytes = bytes.clamp(256 << 10, 512 << 10);
+    NativeEngine::new(folder, bytes, bytes as u64 / 2)
+}
+
+#[test]
+fn the_sparse_load_reaches_the_flushes_of_deltas() {
+    let (folder, mut owner) = (tempfile::tempdir().unwrap(), owner::Owner::new(0, SPARSE.load));
+    let engine = sparse_engine(folder.path(), usize::MAX);
+    owner.open(&engine).unwrap();
+    (0..100).for_each(|_| owner.write_and_read(&engine).unwrap());
+    assert!(engine.written().unwrap().deltas > 0);
+}
 
 macro_rules! conformance {
     ($engine:ident, $subject:ident) => {
@@ -63,3 +87,4 @@ macro_rules! conformance {
 }
 
 conformance!(native, NATIVE);
+conformance!(sparse, SPARSE);

@@ -14,12 +14,21 @@ const VALUE_BYTES_MAX: usize = 100_000;
 /// The value of each key, by the key's place among all.
 pub type Values = Rc<Vec<Option<Rc<[u8]>>>>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Load {
+    /// Between two flushes, most rows change.
+    Heavy,
+    /// Once all rows are there, few change between two flushes, as in a large store.
+    Sparse,
+}
+
 /// Writes are numbered from 1, and 0 is the blank store. They form a tree, since a store that has lost some
 /// goes on from an earlier one.
 #[derive(Clone)]
 pub struct Model {
     /// In order. No other key is ever written.
     pub keys: Rc<Vec<Vec<u8>>>,
+    load: Load,
     writes: BTreeMap<u64, Write>,
 }
 
@@ -30,7 +39,7 @@ struct Write {
 }
 
 impl Model {
-    pub fn new(random: &mut SmallRng) -> Self {
+    pub fn new(load: Load, random: &mut SmallRng) -> Self {
         let mut keys = vec![Vec::new(), vec![0], vec![0xff, 0xff], vec![0xff, 0xff, 0xfe, 0xff]];
         for _ in 0..KEYS {
             let shared_bytes = match random.random_range(0..100) {
@@ -47,7 +56,7 @@ impl Model {
         keys.sort();
         keys.dedup();
         let blank = Write { parent: 0, values: vec![None; keys.len()].into() };
-        Self { keys: keys.into(), writes: [(0, blank)].into() }
+        Self { keys: keys.into(), load, writes: [(0, blank)].into() }
     }
 
     /// Draws a write that follows `parent`, and returns its number too.
@@ -55,7 +64,11 @@ impl Model {
         let (mut values, mut batch) = (self.values(parent).to_vec(), SimpleBatch::default());
         let mut next = 0;
         while next < values.len() && random.random_bool(0.2) {
-            let width_max = if random.random_bool(0.05) { values.len() } else { 40 };
+            let width_max = match self.load {
+                Load::Sparse => 4,
+                Load::Heavy if random.random_bool(0.05) => values.len(),
+                Load::Heavy => 40,
+            };
             let first = if random.random_bool(0.1) {
                 next
             } else {
@@ -67,6 +80,8 @@ impl Model {
             batch.clears.push(range.start.into()..range.end.into());
         }
         let changes = match random.random_range(0..40) {
+            _ if self.load == Load::Sparse && parent == 0 => 3 * values.len(),
+            count if self.load == Load::Sparse => count / 8,
             0 => 0,
             1 => values.len(),
             _ => random.random_range(1..100),
@@ -75,7 +90,10 @@ impl Model {
             // Some keys are far busier than others.
             let place =
                 random.random_range(0..values.len()) / [1, 1, 16][random.random_range(0..3)];
-            let value = draw_value(random);
+            let mut value = draw_value(random);
+            if self.load == Load::Sparse && random.random_bool(0.9) {
+                value.iter_mut().for_each(|it| it.truncate(200));
+            }
             values[place] = value.as_deref().map(Rc::from);
             batch.rows.insert(self.keys[place].clone(), value);
         }

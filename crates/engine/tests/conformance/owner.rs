@@ -11,7 +11,7 @@ use futures::future::join;
 use ledgerline_engine::{Cached, Direction, Engine, EngineError, Limit, Result, Rows};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::model::{Model, Values};
+use crate::model::{Load, Model, Values};
 
 const NO_LIMIT: Limit = Limit { rows: usize::MAX, bytes: usize::MAX };
 const DIRECTIONS: [Direction; 2] = [Direction::Forward, Direction::Reverse];
@@ -28,9 +28,9 @@ pub struct Owner {
 }
 
 impl Owner {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, load: Load) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        Self { model: Model::new(&mut random), current: 0, durable: 0, random }
+        Self { model: Model::new(load, &mut random), current: 0, durable: 0, random }
     }
 
     /// The same owner with other luck, at a time when `durable` was its last durable write.

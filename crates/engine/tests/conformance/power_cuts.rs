@@ -16,7 +16,7 @@ const ROUNDS_TO_FILL_MAX: usize = 60;
 
 /// Each boot begins with what a cut has left of the one before, so recoveries are cut too.
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
-    let (mut owner, mut tree) = (Owner::new(seed), Tree::new(sector_bytes));
+    let (mut owner, mut tree) = (Owner::new(seed, subject.load), Tree::new(sector_bytes));
     let mut kinds = BTreeSet::new();
     for boot in 0..BOOTS {
         let mount = Mount::new(tree).unwrap();

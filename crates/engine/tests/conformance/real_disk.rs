@@ -19,7 +19,7 @@ const ROUNDS_BEFORE_A_FAULT: usize = 12;
 
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
     let Some(volume) = Volume::in_memory(sector_bytes) else { return };
-    let (mut owner, folder) = (Owner::new(seed), volume.root().join("stores"));
+    let (mut owner, folder) = (Owner::new(seed, subject.load), volume.root().join("stores"));
     for boot in 0..POWER_CUTS + FILLS {
         owner = owner.fork(owner.durable);
         let engine = subject.engine(&folder, boot);

@@ -16,7 +16,7 @@ use crate::{Subject, during};
 const MOMENTS_OF_A_KIND: usize = 4;
 
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
-    let (mut owner, blank) = (Owner::new(seed), Tree::new(sector_bytes));
+    let (mut owner, blank) = (Owner::new(seed, subject.load), Tree::new(sector_bytes));
     cut_twice(subject, &mut owner, blank.clone());
 
     let mount = Mount::new(blank).unwrap();

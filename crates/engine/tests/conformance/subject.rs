@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use ledgerline_engine::{Custody, Engine};
 
+use crate::model::Load;
 use crate::mount::Mount;
 use crate::tree::Tree;
 
@@ -16,6 +17,7 @@ const MEMORY_BYTES: [usize; 2] = [2 << 20, 128 << 10];
 pub struct Subject {
     /// The stores in a folder, with so many bytes of memory.
     pub open: fn(&Path, usize) -> Box<dyn Custody>,
+    pub load: Load,
     /// Calls that show that the work has reached all parts of the engine, as a `Moment` names them.
     pub cuts_expected: &'static [&'static str],
     /// The kinds of file in which each kind of damage must be seen to strike a row.

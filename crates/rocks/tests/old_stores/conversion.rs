@@ -12,7 +12,8 @@ use crate::{Subject, recovery};
 const ROUNDS_BEFORE: usize = 12;
 
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
-    let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
+    let (mut owner, mount) =
+        (Owner::new(seed, subject.load), Mount::new(Tree::new(sector_bytes)).unwrap());
     let engine = Box::new(OldStore::new(mount.stores()));
     owner.open(&*engine).unwrap();
     for _ in 0..ROUNDS_BEFORE {

@@ -16,7 +16,8 @@ const FLUSHES: usize = 4;
 
 /// The store has no file `DURABLE`, as 3cd6cf4 leaves it, and its MANIFEST has lost all flushes but the first.
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
-    let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
+    let (mut owner, mount) =
+        (Owner::new(seed, subject.load), Mount::new(Tree::new(sector_bytes)).unwrap());
     let (engine, store) = (Box::new(OldStore::new(mount.stores())), mount.stores().join("live"));
     owner.open(&*engine).unwrap();
     let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());

@@ -45,6 +45,7 @@ fn converting(folder: &Path, memory_bytes: usize, disk_reserve_bytes: u64) -> Na
 fn cut_power(check: fn(&Subject, usize, u64)) {
     let subject = Subject {
         open: |folder, bytes| Box::new(converting(folder, bytes, bytes as u64 / 2).into_custody()),
+        load: model::Load::Heavy,
         cuts_expected: &[],
         files_with_rows: &[],
     };
