@@ -144,10 +144,22 @@ impl Placement {
         };
         let mut teams = assignment.assign_teams(roster, shape.teams, rank_as_log, is_spare)?;
 
+        // The front needs no room on its disk, so it leaves the last nodes that have some to the fourth logs.
+        let is_log = |member: &Member| teams.iter().flatten().any(|log| log == member.process());
+        let are_few_left =
+            roster.up().filter(|it| is_spare(it) && !is_log(it)).count() <= teams.len();
+        let is_kept = |member: &Member| are_few_left && (is_spare(member) || is_stuck(member));
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {
             let (drawbacks, is_storage, roles, is_any) = rank(member, roles);
-            (drawbacks, if together { 0 } else { roles }, is_storage, roles, is_any)
+            (
+                drawbacks,
+                if together { 0 } else { roles },
+                is_storage,
+                roles,
+                is_any,
+                is_kept(member),
+            )
         };
         // A proxy sends every byte four times, so two are too many for one machine's network.
         assignment.sort(rank);
