@@ -195,11 +195,9 @@ impl EarlyRead {
             _ => {}
         }
         let probes = Probes { base, ranges: [range].into_iter().collect() };
-        if !partitions.has_any(resolver, &probes.ranges)
-            || resolver > 0 && self.has(Flaw::AsksOneResolver)
-        {
-            return Proof::UNOPPOSED;
-        }
+        let is_asked = resolver == 0 || !self.has(Flaw::AsksOneResolver);
+        let own = partitions.divide(&probes).swap_remove(resolver).filter(|_| is_asked);
+        let Some((probes, _)) = own else { return Proof::UNOPPOSED };
         set_hooks(Hooks { on_probe: |_| (), should_provoke: |_| GIVES_UP.take() });
         GIVES_UP.set(gives_up);
         let proof =
@@ -211,10 +209,13 @@ impl EarlyRead {
     /// The base and the read version, if the client has its answer and uses the early rows.
     fn used(&self, state: &State) -> Option<(Version, Version)> {
         let (base, version) = (state.base?, state.read_version?);
-        let mut proof = Proof::UNOPPOSED.and(state.proofs[0]?).and(state.proofs[1]?);
-        if self.has(Flaw::IgnoresLaggingResolver) {
-            proof.checked = version;
-        }
+        let widened = |mut proof: Proof| {
+            if self.has(Flaw::IgnoresLaggingResolver) {
+                proof.checked = version;
+            }
+            proof.widened(1, version)
+        };
+        let proof = widened(state.proofs[0]?).and(widened(state.proofs[1]?));
         let claimed = if self.has(Flaw::IgnoresBaseAboveVersion) { version } else { base };
         proof.holds(0, claimed, version).then_some((base, version))
     }

@@ -193,8 +193,8 @@ impl Handover {
         let probes = Probes { base, ranges };
         let proof_by = |place: usize| {
             let (map, mut proof) = (map(place), Proof::UNOPPOSED);
-            for at in (0..map.len()).filter(|&at| Partitions::of(&map).has_any(at, &probes.ranges))
-            {
+            for (at, own) in Partitions::of(&map).divide(&probes).into_iter().enumerate() {
+                let Some((probes, places)) = own else { continue };
                 let (checker, duty) = &mut world.resolvers[MAPS[place][at].1];
                 let (range, mut duty) = (routing::range_of(&map, at), duty.clone());
                 match self.flaw {
@@ -203,7 +203,7 @@ impl Handover {
                     _ => {}
                 }
                 let own = duty.covers(&range, base).then(|| checker.prove(&probes, &range, &mut 0));
-                proof = proof.and(own.unwrap_or_default());
+                proof = proof.and(own.unwrap_or_default().widened(places, read_version));
             }
             proof
         };

@@ -12,6 +12,8 @@
 //! - Resolvers hear of every mutation, even of one that has no write conflict range.
 //! - The resolvers are of the read version's generation, and have checked that version's batch.
 //! - The base is not above the read version.
+//!
+//! Each resolver is given only the ranges that touch its keys. One that is behind or silent spoils only those.
 
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,20 @@ impl Proof {
     /// Where [`Self::and`] begins.
     pub const UNOPPOSED: Self = Self { checked: Version(u64::MAX), unwritten: u128::MAX };
 
+    /// For a resolver that was given only the ranges at these `places`: what it says of all ranges, for
+    /// a reader at `read_version`. It opposes no others, however far behind it is.
+    pub fn widened(self, places: u128, read_version: Version) -> Self {
+        if !self.reaches(read_version) {
+            return Self { unwritten: !places, ..Self::UNOPPOSED };
+        }
+        let (mut unwritten, mut left, mut answers) = (!places, places, self.unwritten);
+        while left != 0 {
+            unwritten |= (answers & 1) << left.trailing_zeros();
+            (left, answers) = (left & (left - 1), answers >> 1);
+        }
+        Self { unwritten, ..self }
+    }
+
     /// What two resolvers say together, each of its own keys.
     pub fn and(self, other: Self) -> Self {
         let checked = self.checked.min(other.checked);
@@ -57,6 +73,10 @@ impl Proof {
 
     /// Whether the range at `place` has the same rows at `base` as at `read_version`.
     pub fn holds(&self, place: usize, base: Version, read_version: Version) -> bool {
-        base <= read_version && read_version <= self.checked && self.unwritten >> place & 1 == 1
+        base <= read_version && self.reaches(read_version) && self.unwritten >> place & 1 == 1
+    }
+
+    fn reaches(&self, read_version: Version) -> bool {
+        read_version <= self.checked
     }
 }

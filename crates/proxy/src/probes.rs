@@ -1,18 +1,20 @@
 //! The proxy's part in [early reads](ledgerline_protocol::early_reads): it takes probes to the
 //! resolvers, and tells those of the mutations that a commit's conflict ranges leave out.
 
-use std::time::Duration;
+use std::{pin::Pin, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{MaybeDone, join_all, maybe_done};
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END, Mutation, Mutations,
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END, KeyRange, Mutation,
+    Mutations, Version,
     early_reads::{Probes, Proof},
     messages::resolver::Prove,
     prefix_end,
 };
-use ledgerline_runtime::{probe, provoke};
+use ledgerline_rpc::{Peer, PendingReply};
+use ledgerline_runtime::{Runtime, probe, provoke};
 
-use super::{Proxy, read_version::Reader};
+use super::{Proxy, read_version::Reader, shares::Partitions};
 
 /// Early reads reach storage before admission. A request that was held for this long gets no proof,
 /// so that its client stops making them.
@@ -23,41 +25,81 @@ const ROUND_BYTES_MAX: usize = 128 << 10;
 const UNLISTED_BYTES_MAX: usize = 1 << 10;
 const SPAN_BOUND_BYTES_MAX: usize = 128;
 
-impl Proxy {
-    /// Asks the resolvers now. The future has the proofs, each with its reader's place in `round`.
-    pub(super) fn prove(
-        &self,
-        round: &mut [Reader],
-    ) -> impl Future<Output = Vec<(usize, Proof)>> + use<> {
-        let (asked, map) = (self.take_probes(round), self.routes.map.borrow());
-        let calls =
-            map.resolvers.iter().enumerate().filter_map(|(partition, (range, resolver))| {
-                let own = asked.iter().map(|(_, probes)| probes).enumerate();
-                let own =
-                    own.filter(|(_, probes)| map.partitions.has_any(partition, &probes.ranges));
-                let (places, probes): (Vec<_>, Vec<_>) =
-                    own.map(|(at, it)| (at, it.clone())).unzip();
-                let request = (!probes.is_empty()).then(|| Prove {
-                    generation: self.id(),
-                    range: range.clone(),
-                    probes,
-                })?;
-                let reply =
-                    (resolver.unsent_bytes() < ROUND_BYTES_MAX).then(|| resolver.call(&request));
-                Some(async move { (places, async { reply?.await.ok() }.await.unwrap_or_default()) })
-            });
-        let replies = join_all(calls);
-        let mut proofs = Vec::from_iter(asked.iter().map(|&(at, _)| (at, Proof::UNOPPOSED)));
-        async move {
-            for (places, reply) in replies.await {
-                let mut reply = reply.into_iter();
-                for place in places {
-                    let (_, proof) = &mut proofs[place];
-                    *proof = proof.and(reply.next().unwrap_or_default());
-                }
+/// A round's probes, on their way to the resolvers and back.
+pub(super) struct Proving {
+    /// For each reader, with a bit for each range that some resolver was to be asked about.
+    proofs: Vec<Proof>,
+    /// For each resolver, whose probes it was given: a reader's place in the round, and the ranges' places.
+    given: Vec<Vec<(usize, u128)>>,
+    replies: Vec<MaybeDone<PendingReply<Vec<Proof>>>>,
+}
+
+impl Proving {
+    /// Each reader's proof for `read_version`, from the resolvers that answer within `wait`.
+    pub async fn finish(
+        mut self,
+        runtime: &Runtime,
+        wait: Duration,
+        read_version: Version,
+    ) -> Vec<Proof> {
+        _ = runtime.timeout(wait, join_all(&mut self.replies)).await;
+        for (given, mut reply) in self.given.into_iter().zip(self.replies) {
+            let reply = Pin::new(&mut reply).take_output().and_then(Result::ok);
+            let mut answers = reply.into_iter().flatten();
+            for (reader, places) in given {
+                let own = answers.next().unwrap_or_default().widened(places, read_version);
+                self.proofs[reader] = self.proofs[reader].and(own);
             }
-            proofs
         }
+        self.proofs
+    }
+}
+
+impl Partitions {
+    /// For each partition, the permitted `probes` that have a key in it, if any, and a bit for each one's place.
+    pub fn divide(&self, probes: &Probes) -> Vec<Option<(Probes, u128)>> {
+        let count = probes.ranges.iter().count();
+        assert!(count <= Probes::RANGES_MAX, "a probe has no bit");
+        if self.0.len() == 1 && count > 0 {
+            return vec![Some((probes.clone(), u128::MAX >> (Probes::RANGES_MAX - count)))];
+        }
+        let mut parts = vec![(ConflictRangesBuilder::default(), 0); self.0.len()];
+        for (place, range) in probes.ranges.iter().enumerate() {
+            for (ranges, places) in &mut parts[self.index_of(range)] {
+                ranges.push(range);
+                *places |= 1 << place;
+            }
+        }
+        let finish = |(ranges, places): (ConflictRangesBuilder, u128)| {
+            (places != 0).then(|| (Probes { base: probes.base, ranges: ranges.finish() }, places))
+        };
+        parts.into_iter().map(finish).collect()
+    }
+}
+
+impl Proxy {
+    /// Asks the resolvers now, each about the ranges that touch its keys.
+    pub(super) fn prove(&self, round: &mut [Reader]) -> Proving {
+        let (asked, map) = (self.take_probes(round), self.routes.map.borrow());
+        let mut proofs = vec![Proof::default(); round.len()];
+        let mut parts = vec![(Vec::new(), Vec::new()); map.resolvers.len()];
+        for (reader, probes) in asked {
+            proofs[reader].checked = Proof::UNOPPOSED.checked;
+            for (part, own) in parts.iter_mut().zip(map.partitions.divide(&probes)) {
+                let Some((probes, places)) = own else { continue };
+                proofs[reader].unwritten |= places;
+                part.extend([((reader, places), probes)]);
+            }
+        }
+        let ask = |((given, probes), (range, resolver)): ((_, Vec<_>), &(KeyRange, Peer))| {
+            let request = Prove { generation: self.id(), range: range.clone(), probes };
+            match !request.probes.is_empty() && resolver.unsent_bytes() < ROUND_BYTES_MAX {
+                true => (given, maybe_done(resolver.call(&request))),
+                false => (given, MaybeDone::Done(Ok(Vec::new()))),
+            }
+        };
+        let (given, replies) = parts.into_iter().zip(&map.resolvers).map(ask).unzip();
+        Proving { proofs, given, replies }
     }
 
     /// The smallest come first, so that a client that floods loses its own proofs before others'.
@@ -114,7 +156,7 @@ pub fn unlisted_writes(mutations: &Mutations, writes: &ConflictRanges) -> Confli
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{MutationKind, MutationsBuilder};
+    use ledgerline_protocol::{Key, MutationKind, MutationsBuilder};
     use proptest::{collection, prelude::*};
 
     use super::*;
@@ -129,7 +171,42 @@ mod tests {
             .prop_filter("a stored key", |key| &key[..] < KEYSPACE_END)
     }
 
+    fn range((begin, end): &(Vec<u8>, Vec<u8>)) -> ConflictRange<'_> {
+        if begin < end { ConflictRange::Span { begin, end } } else { ConflictRange::Key(begin) }
+    }
+
     proptest! {
+        #[test]
+        fn a_range_is_proven_unless_it_is_written_or_one_of_its_own_resolvers_is_behind(
+            mut begins in collection::btree_set(key(), 0..12),
+            behind in collection::btree_set(0..12usize, 0..3),
+            write in (key(), key()),
+            reads in collection::vec((key(), key()), 0..=Probes::RANGES_MAX),
+        ) {
+            begins.insert(Vec::new());
+            let partitions = Partitions(begins.into_iter().map(Key::from).collect());
+            let keys_of = |at: usize| {
+                let end = partitions.0.get(at + 1).map_or(KEYSPACE_END, |end| end);
+                ConflictRange::Span { begin: &partitions.0[at], end }
+            };
+            let (base, version, write) = (Version(1), Version(3), range(&write));
+            let probes = Probes { base, ranges: reads.iter().map(range).collect() };
+            let mut proof = Proof::UNOPPOSED;
+            for (at, own) in partitions.divide(&probes).into_iter().enumerate() {
+                let Some((own, places)) = own else { continue };
+                prop_assert!(own.ranges.iter().all(|it| it.intersects(keys_of(at))));
+                let is_seen = |read| write.intersects(keys_of(at)) && write.intersects(read);
+                let bits = own.ranges.iter().zip(0..).map(|(it, at)| u128::from(!is_seen(it)) << at);
+                let checked = if behind.contains(&at) { Version(2) } else { version };
+                proof = proof.and(Proof { checked, unwritten: bits.sum() }.widened(places, version));
+            }
+            for (place, read) in probes.ranges.iter().enumerate() {
+                let mut late = behind.range(..partitions.0.len());
+                let is_spoilt = write.intersects(read) || late.any(|&at| read.intersects(keys_of(at)));
+                prop_assert_eq!(proof.holds(place, base, version), !is_spoilt);
+            }
+        }
+
         #[test]
         fn every_mutation_is_in_a_listed_or_an_unlisted_write(
             drawn in collection::vec((key(), key(), any::<bool>()), 0..30),

@@ -13,7 +13,7 @@ use std::{convert::Infallible, rc::Rc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    early_reads::{Probes, Proof},
+    early_reads::Probes,
     limits::COPIES,
     messages::{
         log::{ConfirmUnsealed, LogError},
@@ -165,11 +165,8 @@ impl Proxy {
             }
             metrics.read_versions.add(round.len());
             let wait = time.clamp(PROOF_WAIT.0, PROOF_WAIT.1);
-            let mut proofs = vec![Proof::default(); round.len()];
-            for (place, proof) in this.host.runtime.timeout(wait, proving).await.unwrap_or_default()
-            {
-                proofs[place] = proof;
-            }
+            let proven_at = version.clone().unwrap_or_default();
+            let proofs = proving.finish(&this.host.runtime, wait, proven_at).await;
             let load_percent = this.host.directives.read(|directives| directives.load_percent);
             for (reader, proof) in round.into_iter().zip(proofs) {
                 metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);

@@ -95,11 +95,6 @@ impl Partitions {
         shares
     }
 
-    /// Whether one of `ranges` has a key in the partition.
-    pub fn has_any(&self, partition: usize, ranges: &ConflictRanges) -> bool {
-        ranges.iter().any(|range| self.index_of(range).contains(&partition))
-    }
-
     /// The ranges that are `wanted`, without their long bounds beyond the partition.
     fn keep(
         &self,
@@ -154,7 +149,7 @@ impl Partitions {
         if write.reaches(KEYSPACE_END) { 0..=self.0.len() - 1 } else { self.index_of(write) }
     }
 
-    fn index_of(&self, range: ConflictRange<'_>) -> RangeInclusive<usize> {
+    pub(super) fn index_of(&self, range: ConflictRange<'_>) -> RangeInclusive<usize> {
         let first = self.0.partition_point(|begin| **begin <= *range.begin()) - 1;
         let more = self.0[first + 1..].iter().take_while(|begin| range.reaches(begin));
         first..=first + more.count()
