@@ -10,7 +10,7 @@ use crate::escape;
 
 #[derive(Args)]
 pub struct RangeArgs {
-    /// Only the keys that start with this. In keys, \xNN stands for any byte
+    /// Only the keys that start with this. In keys, \xNN stands for any byte, and \("notes", 7) for a packed tuple
     #[arg(long, value_name = "KEY", value_parser = parse_key, conflicts_with_all = ["begin", "end"])]
     prefix: Option<Key>,
     /// Only the keys from this one on

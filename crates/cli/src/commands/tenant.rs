@@ -58,7 +58,7 @@ pub struct Set {
     /// The name in its certificates: see `ledgerline certificates --tenant`
     #[arg(value_parser = parse_name)]
     name: String,
-    /// It may read the keys that start with this. May be repeated. \xNN stands for any byte
+    /// It may read the keys that start with this. May be repeated. \xNN stands for any byte, and \("notes", 7) for a packed tuple
     #[arg(long, value_name = "PREFIX", value_parser = parse_prefix)]
     read: Vec<Key>,
     /// It may read and write the keys that start with this. May be repeated

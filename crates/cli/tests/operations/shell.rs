@@ -48,3 +48,25 @@ async fn a_long_range_is_printed_as_it_is_read_and_at_one_version() {
     assert_eq!((count, &*last), (3000, "(and more: raise the `limit`)"));
     assert!(eventually(shell.wait()).await.unwrap().success());
 }
+
+#[tokio::test]
+async fn the_shell_reads_and_prints_tuples_and_so_do_the_options_that_take_a_key() {
+    let fixture = Fixture::start(|_| {}).await;
+    let check = async |statements, expected: &[&str]| {
+        let output = fixture.shell(statements).await.output();
+        assert_eq!(Vec::from_iter(output.lines()), expected, "{statements}");
+    };
+    check(r#"set \("a; b", 10) é; set \("a; b", 9) \(1.5); set (1) (2); get (1)"#, &["(2)"]).await;
+    let key = ledgerline_layers::tuple::pack(&("a; b", 10));
+    let stored = fixture.cluster.database().run(|tx| tx.get(&key));
+    assert_eq!(eventually(stored).await.unwrap().unwrap(), "é");
+    check(r#"get \("a; b", 10)"#, &[r"\xc3\xa9"]).await;
+    let rows = [r#"\("a; b", 9) = \(1.5)"#, r#"\("a; b", 10) = é"#];
+    check(r#"format readable; prefix \("a; b")"#, &rows).await;
+    fixture.shell(r"get \(word)").await.fails_with(&["a tuple is written"]);
+
+    let snapshot = ["snapshot", "create", "one", "--prefix", r#"\("a; b", 9)"#];
+    fixture.run(&snapshot).await.output();
+    let snapshots = eventually(fixture.cluster.database().snapshot("one")).await.unwrap();
+    assert_eq!(snapshots.record().range.begin, ledgerline_layers::tuple::pack(&("a; b", 9)));
+}

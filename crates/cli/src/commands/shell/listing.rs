@@ -15,8 +15,7 @@ use futures::{Stream, TryStreamExt, stream};
 use ledgerline_client::{Database, Error, Key, KeyRange, Options, Scan, Transaction, Value};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::statement::Rows;
-use crate::escape::Escaped;
+use super::{format::Format, statement::Rows};
 
 /// A range is long from this size on, or from this many rows.
 const LONG_BYTES: usize = 8 << 20;
@@ -28,6 +27,7 @@ const DELETE_WAIT: Duration = Duration::from_millis(500);
 pub struct Listing {
     pub range: KeyRange,
     pub rows: Rows,
+    pub format: Format,
     /// It moves back by the time for which the reader of the output holds the listing up.
     pub deadline: Instant,
 }
@@ -82,7 +82,7 @@ impl Listing {
             if count > self.rows.limit {
                 text += "(and more: raise the `limit`)\n";
             } else {
-                writeln!(text, "{} = {}", Escaped(&key), Escaped(&value))?;
+                writeln!(text, "{} = {}", self.format.word(&key), self.format.word(&value))?;
             }
             if text.len() >= PRINT_BYTES {
                 let began = Instant::now();

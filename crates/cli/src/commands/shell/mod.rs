@@ -1,5 +1,6 @@
 //! `ledgerline shell`: transactions by hand.
 
+mod format;
 mod listing;
 mod prompt;
 mod session;
@@ -14,7 +15,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use ledgerline_runtime::race;
 
-use self::{prompt::Prompt, session::Session};
+use self::{format::Format, prompt::Prompt, session::Session};
 use super::ClusterArgs;
 use crate::terminal::say;
 
@@ -28,14 +29,19 @@ pub struct Shell {
     /// How long one statement may take, not counting the wait of a `watch`, or for the reader of its output
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = crate::units::duration)]
     timeout: Duration,
+    /// How to print keys and values [default: readable on a terminal, and escaped elsewhere]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
 }
 
 impl Shell {
     pub async fn run(self) -> Result<()> {
+        let usual = if io::stdout().is_terminal() { Format::Readable } else { Format::Escaped };
         let mut session = Session::new(
             self.cluster.connect()?,
             self.cluster.connect_as_application()?,
             self.timeout,
+            self.format.unwrap_or(usual),
         );
         let outcome = match self.exec {
             Some(script) => session.run(&script).await,

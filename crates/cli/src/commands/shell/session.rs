@@ -9,19 +9,20 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_client::{Database, Error, KeyRange, Options, Snapshot, SystemKeys, Transaction};
 
 use super::{
+    format::Format,
     listing::Listing,
     statement::{FORMS, Operation, Rows, SYNTAX, Statement},
 };
 use crate::{
     commands::{Cluster, status::Report},
-    escape::{self, Escaped},
-    terminal,
+    escape, terminal,
 };
 
 pub struct Session {
     cluster: Cluster,
     database: Database,
     options: Options,
+    format: Format,
     /// The transaction between `begin` and `commit`, and when it began.
     open: Option<(Transaction, Instant)>,
     snapshot: Option<Snapshot>,
@@ -29,9 +30,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(cluster: Cluster, database: Database, timeout: Duration) -> Self {
+    pub fn new(cluster: Cluster, database: Database, timeout: Duration, format: Format) -> Self {
         let options = Options { timeout: Some(timeout), ..Options::default() };
-        Self { cluster, database, options, open: None, snapshot: None, over: false }
+        Self { cluster, database, options, format, open: None, snapshot: None, over: false }
     }
 
     pub fn prompt(&self) -> &'static str {
@@ -91,6 +92,7 @@ impl Session {
             Statement::Rollback => _ = self.open.take().context("no transaction is open")?,
             Statement::SystemKeys(true) => self.options.system_keys = SystemKeys::Read,
             Statement::SystemKeys(false) => self.options.system_keys = SystemKeys::Hidden,
+            Statement::Format(format) => self.format = format,
             Statement::Exit => self.over = true,
         }
         Ok(String::new())
@@ -135,7 +137,12 @@ impl Session {
 
     async fn list(&self, range: KeyRange, rows: Rows) -> Result<()> {
         let timeout = self.options.timeout.expect("a session has one");
-        let mut listing = Listing { range, rows, deadline: (Instant::now() + timeout).into() };
+        let mut listing = Listing {
+            range,
+            rows,
+            format: self.format,
+            deadline: (Instant::now() + timeout).into(),
+        };
         let at_snapshot = self.snapshot.as_ref().map(Snapshot::begin);
         let Some(transaction) = self.transaction().or(at_snapshot) else {
             return listing.print_latest(&self.database()).await;
@@ -152,8 +159,12 @@ impl Session {
             "a snapshot is only for reading: `present` leaves it"
         );
         Ok(match self.transaction().or(at_snapshot) {
-            Some(transaction) => perform(transaction, operation).await?,
-            None => self.database().run(|transaction| perform(transaction, operation)).await?,
+            Some(transaction) => perform(transaction, operation, self.format).await?,
+            None => {
+                self.database()
+                    .run(|transaction| perform(transaction, operation, self.format))
+                    .await?
+            }
         })
     }
 
@@ -197,13 +208,15 @@ impl Session {
     }
 }
 
-async fn perform(transaction: Transaction, operation: &Operation) -> Result<String, Error> {
+async fn perform(
+    transaction: Transaction,
+    operation: &Operation,
+    format: Format,
+) -> Result<String, Error> {
     match operation {
         Operation::Get(key) => {
             let value = transaction.get(key).await?;
-            return Ok(
-                value.map_or("(not found)\n".into(), |value| format!("{}\n", Escaped(&value)))
-            );
+            return Ok(value.map_or("(not found)\n".into(), |value| format.word(&value) + "\n"));
         }
         Operation::Set(key, value) => transaction.set(key, value),
         Operation::Add(key, delta) => transaction.add(key, *delta),

@@ -3,8 +3,10 @@
 use std::str::FromStr;
 
 use anyhow::{Result, anyhow};
+use clap::ValueEnum;
 use ledgerline_protocol::{KEYSPACE_END, KeyRange, SYSTEM_BEGIN};
 
+use super::format::Format;
 use crate::escape::{Escaped, Token, Word};
 
 const ROWS_DEFAULT: usize = 100;
@@ -21,6 +23,7 @@ pub enum Statement {
     Snapshot(Option<Word>),
     Present,
     SystemKeys(bool),
+    Format(Format),
     Status,
     Help(Option<Word>),
     Exit,
@@ -67,13 +70,15 @@ pub const FORMS: &[Form] = &[
     form("snapshot", "[NAME]", "read at that snapshot, or a new one, with no limit of 5 s"),
     form("present", "", "leave the snapshot"),
     form("system", "on|off", r"allow reading the system's keys, from \xff up"),
+    form("format", "readable|escaped", r"print tuples and UTF-8 as such, or with \xNN"),
     form("status", "", "say how the cluster is doing"),
     form("help", "[STATEMENT]", "explain the statements"),
     form("exit", "", "leave"),
 ];
 
 pub const SYNTAX: &str = r#"Outside begin and commit, each statement is a transaction of its own. Separate statements
-with `;`. Quote words with spaces, "like this", and write any byte as \xNN."#;
+with `;`. Quote words with spaces, "like this", and write any byte as \xNN, and a packed
+tuple as \("notes", 7)."#;
 
 impl Statement {
     pub fn parse(tokens: &[Token]) -> Result<Self> {
@@ -98,6 +103,9 @@ impl Statement {
             (b"present", []) => Self::Present,
             (b"system", [word]) if word == b"on" || word == b"off" => {
                 Self::SystemKeys(word == b"on")
+            }
+            (b"format", [word]) => {
+                Self::Format(Format::from_str(str::from_utf8(word).ok()?, false).ok()?)
             }
             (b"status", []) => Self::Status,
             (b"help", [] | [_]) => Self::Help(arguments.first().cloned()),

@@ -1,15 +1,19 @@
 //! Bytes as people read and type them.
 
-use std::fmt::{self, Write};
+mod tuples;
+
+use std::{
+    fmt::{self, Write},
+    iter::Peekable,
+    str::Bytes,
+};
 
 /// Shows bytes as one word that the shell reads back as the same bytes.
 pub struct Escaped<'a>(pub &'a [u8]);
 
 impl fmt::Display for Escaped<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let quoted = self.0.is_empty() || self.0.iter().any(|byte| b" ;".contains(byte));
-        let quoted = quoted || matches!(self.0, b"reverse" | b"limit");
-        let quote = if quoted { "\"" } else { "" };
+        let quote = if self.needs_quotes() { "\"" } else { "" };
         f.write_str(quote)?;
         for &byte in self.0 {
             match byte {
@@ -23,6 +27,10 @@ impl fmt::Display for Escaped<'_> {
 }
 
 impl Escaped<'_> {
+    fn needs_quotes(&self) -> bool {
+        matches!(self.0, b"" | b"reverse" | b"limit") || self.0.iter().any(|it| b" ;".contains(it))
+    }
+
     /// The escaped bytes without quotes, for where something else marks the ends, such as in JSON.
     /// [`unescaped`] reads it back.
     pub fn unquoted(&self) -> String {
@@ -40,15 +48,51 @@ impl Escaped<'_> {
     }
 }
 
+/// Like [`Escaped`], but shows UTF-8 as text, and a tuple as such, also after a prefix of text.
+pub fn readable(bytes: &[u8]) -> String {
+    let word = |bytes: &[u8]| match Escaped(bytes).needs_quotes() {
+        true => format!("\"{}\"", text_of(bytes)),
+        false => text_of(bytes),
+    };
+    // A tuple that begins with a float, a UUID or a stamp begins with a printable byte.
+    let first_control = bytes.iter().position(|&byte| byte < b' ');
+    for start in str::from_utf8(bytes).is_err().then_some(0).into_iter().chain(first_control) {
+        // Small counters, and other padded numbers, would pass for tuples that end in nulls.
+        if let Some(tuple) = tuples::show(&bytes[start..]).filter(|it| !it.ends_with("null)")) {
+            let prefix = if start == 0 { String::new() } else { word(&bytes[..start]) };
+            return format!("{prefix}\\{tuple}");
+        }
+    }
+    word(bytes)
+}
+
+/// What may stand between quotes. Characters that are invisible, or steer a terminal, are escaped.
+fn text_of(bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    // Combining marks count as printable only after another character.
+    let is_printable = |it| String::from_iter(['a', it]).escape_debug().count() == 2;
+    for chunk in bytes.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match character {
+                '\\' | '"' => text.extend(['\\', character]),
+                ' '..='~' => text.push(character),
+                _ if is_printable(character) => text.push(character),
+                _ => text += &Escaped(character.encode_utf8(&mut [0; 4]).as_bytes()).unquoted(),
+            }
+        }
+        text += &Escaped(chunk.invalid()).unquoted();
+    }
+    text
+}
+
 /// The bytes of one argument, in which only a backslash is special.
 pub fn unescaped(text: &str) -> Result<Word, SyntaxError> {
-    let (mut bytes, mut word) = (text.bytes(), Word::new());
+    let (mut bytes, mut word) = (text.bytes().peekable(), Word::new());
     while let Some(byte) = bytes.next() {
-        word.push(if byte == b'\\' {
-            unescape(&mut bytes).ok_or(SyntaxError::Escape)?
-        } else {
-            byte
-        });
+        match byte {
+            b'\\' => unescape_into(&mut word, &mut bytes)?,
+            _ => word.push(byte),
+        }
     }
     Ok(word)
 }
@@ -73,21 +117,23 @@ impl Token {
 pub enum SyntaxError {
     #[error("a quote is not closed")]
     OpenQuote,
-    #[error(r#"a backslash must begin \xNN, \n, \t, \\, \", \; or an escaped space"#)]
+    #[error(r#"a backslash must begin \xNN, \n, \t, \\, \", \; an escaped space, or \(a tuple)"#)]
     Escape,
+    #[error(r#"a tuple is written like \("text", b"bytes", -7, 1.5, true, null, ("nested"))"#)]
+    Tuple,
 }
 
 /// Cuts text into statements at semicolons and line ends, and those into words at spaces.
 pub fn split(text: &str) -> Result<Vec<Vec<Token>>, SyntaxError> {
     let (mut statements, mut words, mut word) = (Vec::new(), Vec::new(), None::<Token>);
     let mut quoted = false;
-    let mut bytes = text.bytes();
+    let mut bytes = text.bytes().peekable();
     while let Some(byte) = bytes.next() {
         match byte {
             b'\\' => {
                 let token = word.get_or_insert_default();
                 token.is_literal = true;
-                token.word.push(unescape(&mut bytes).ok_or(SyntaxError::Escape)?);
+                unescape_into(&mut token.word, &mut bytes)?;
             }
             b'"' => {
                 quoted = !quoted;
@@ -105,6 +151,15 @@ pub fn split(text: &str) -> Result<Vec<Vec<Token>>, SyntaxError> {
     statements.push(words);
     statements.retain(|words| !words.is_empty());
     if quoted { Err(SyntaxError::OpenQuote) } else { Ok(statements) }
+}
+
+/// Reads what follows a backslash.
+fn unescape_into(word: &mut Word, bytes: &mut Peekable<Bytes>) -> Result<(), SyntaxError> {
+    match bytes.next_if_eq(&b'(') {
+        Some(_) => word.extend(tuples::parse(bytes).ok_or(SyntaxError::Tuple)?),
+        None => word.push(unescape(bytes).ok_or(SyntaxError::Escape)?),
+    }
+    Ok(())
 }
 
 fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {
@@ -139,7 +194,24 @@ mod tests {
         assert_eq!(split(r"get \x4"), Err(SyntaxError::Escape));
     }
 
+    #[test]
+    fn shows_text_and_tuples_and_nothing_that_steers_a_terminal() {
+        for word in
+            ["नमस्ते", "(1)", r#""a b/"\("é", 1)"#, r"\x1b[2J\xe2\x80\xae", r"\x01\x00\x00\x00"]
+        {
+            assert_eq!(readable(&split(word).unwrap()[0][0]), word);
+        }
+    }
+
     proptest! {
+        #[test]
+        fn reads_back_what_it_shows_readably(text: String, bytes: Vec<u8>, tuple: (i64, f64)) {
+            let packed = foundationdb_tuple::pack(&(&text, &bytes, tuple));
+            for word in [[text.as_bytes(), &packed].concat(), text.into(), bytes, packed] {
+                prop_assert_eq!(split(&readable(&word)), Ok(vec![vec![word]]));
+            }
+        }
+
         #[test]
         fn reads_back_what_it_shows(bytes: Vec<u8>) {
             prop_assert_eq!(unescaped(&Escaped(&bytes).unquoted()), Ok(bytes.clone()));
