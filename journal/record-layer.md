@@ -19,3 +19,32 @@ The row that eca5f8b1 kept is still read where the marks are hidden.
 | No row at all | A tenant could not tell a destroyed store from one whose records have all been edited |
 
 **What it costs.** A sync takes a second round trip if its page is full and lacks the cursor's own change, or if the store has had no save since the upgrade and the cursor is a `Cursor::through`. eca5f8b1 cannot read a record that has the bit.
+
+## Building an index without a change
+
+**The problem.** `reindex` saved each outdated record again, so [every device synced it again](bugs/reindex-resyncs.md). Its cursor also died with its process.
+
+**As it stands.** A renewal rewrites the record's first row with its old stamp and revision, and the parts that hold its list. `build_indexes` follows the change log, which renewals leave alone, and keeps its place in one row.
+That row is only a hint, and the counters still decide.
+
+A client's comparison of an index without a version had relied on the change log to show every altered entry. So each renewal changes a counter for each index that it alters, which queries read with the others. Mutant: `layers-renewal-unnoticed`.
+
+| not taken | why |
+|---|---|
+| Ranges of ids that builders halve and share, as in [the unlanded work](unlanded-work.md) | Several processes could share a build. But one older save meant another pass over all records, and it had twice the code |
+| One counter of renewals for the store | A build of one index would restart the comparisons of all others at each step |
+| Adding 1 to that counter | A client that had seen its own renewal, which then did not commit, would take another's for it |
+
+## Totals
+
+A record lists its share of each total among its index entries, so the rules for releases side by side, for builds and for `audit` needed no second version. A count and a sum share one 16-byte atomic add, and `CompareAndClear` removes the row at zero.
+An aggregate index is declared, and keeps ordinary entries too: otherwise `total` on a plain index, or `entries` on one of totals alone, would silently give nothing. Becoming unique or aggregate flips a bit of the stored version, since nobody would remember to raise it.
+
+## Feeds of records
+
+`RecordFeed` gathers a stretch's sets in a map, and gives a record for each change-log row that is left in it. That also serves restores, whose rows come in any order, and passes over renewals. It has no old values: the logs have none, and writers would pay to store them.
+The reader says how deep the stores lie, since a key alone does not show where a prefix ends.
+
+## Left out
+
+Tombstones are never removed. A device that is between two pages of its first sync has a cursor older than any horizon, and its arguments do not say when it began.

@@ -8,6 +8,7 @@ CI refused it for one fresh seed, 1799490161757200, in which a node did not eras
 |---|---|
 | Rights that start at a version, and a lease on the table of tenants | Brought over. It had a bug of its own: the first `tenant set` after an upgrade took away the past of every existing right. [See there](bugs/new-owner-reads-prefix-past.md) |
 | A loss: building an index dropped a newer release's fields | That builder is not on main, but `reindex` made [the same mistake](bugs/reindex-drops-newer-fields.md), which is fixed |
+| Unique indexes, expiry, reading one's own saves, jobs, blobs, and tuples in the shell | Brought over. Its builder of indexes was [replaced](record-layer.md) |
 | Six wrong answers of the standby | Fixed [by other rules](site-fence.md), since its lease rested on clocks. The two that 252a0406 did not document were [remote-commit-not-at-standby](bugs/remote-commit-not-at-standby.md) and [paired-feed-misses-rollback](bugs/paired-feed-misses-rollback.md) |
 | [large-write-blocks-collector](bugs/large-write-blocks-collector.md), two bugs of the shell, and one of the console | Brought over |
 | Restored tests of shares and of an engine's memory, and a test of damage that failed by chance | Brought over |

@@ -18,6 +18,7 @@ mod job;
 mod lag;
 mod large_map;
 mod latencies;
+mod layers;
 mod load;
 mod memory;
 mod moves;
@@ -90,6 +91,8 @@ enum Scenario {
     Neighbours(Scale),
     /// Commits of 5 MB: their rate alone and beside small transactions, and what those feel
     Uploads(uploads::Arguments),
+    /// Each part of the layers, on small and large inputs
+    Layers(layers::Arguments),
     /// Many nodes (try --nodes 1000) and 2,000 clients: forming, idling, working and recovering [16 nodes]
     Crowd(Scale),
     /// An S3 server that checks a backup's files and discards them. It starts no cluster
@@ -193,6 +196,7 @@ async fn run(scenario: Scenario) -> Result<()> {
         }
         Neighbours(it) => overload::neighbours(it.nodes(5), it.bytes(325), it.cases.filter()).await,
         Uploads(arguments) => uploads::run(arguments).await,
+        Layers(arguments) => layers::run(arguments).await,
         Crowd(it) => crowd::run(it.nodes(16), it.bytes(100), it.rate()).await,
         Sink(arguments) => sink::run(arguments).await,
         Visit { cluster_file } => crowd::visit(&cluster_file).await,

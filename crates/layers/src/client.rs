@@ -87,6 +87,11 @@ impl Transaction for client::Transaction {
         self.without_write_conflicts().add(key, amount);
     }
 
+    fn add_to_total(&self, key: Vec<u8>, amount: i128) {
+        self.atomic(client::MutationKind::Add, &key, amount.to_le_bytes());
+        self.atomic(client::MutationKind::CompareAndClear, key, [0; 16]);
+    }
+
     fn lower_to(&self, key: Vec<u8>, number: u64) {
         self.atomic(client::MutationKind::Min, key, number.to_le_bytes());
     }

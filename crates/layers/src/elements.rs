@@ -4,7 +4,7 @@
 //! anew may give other bytes, since bindings differ over some integers.
 
 const NULL: u8 = 0x00;
-const NESTED: u8 = 0x05;
+pub(crate) const NESTED: u8 = 0x05;
 /// After a zero byte, it says that this does not end the string or the nested tuple.
 const ESCAPE: u8 = 0xff;
 const ZERO: u8 = 0x14;

@@ -213,10 +213,9 @@ impl OwnWrites {
 
     /// The parts of `range` in which a read depends on what is stored.
     fn unsettled(&self, range: KeyRange) -> Vec<KeyRange> {
-        let settling = self
-            .writes
-            .iter()
-            .filter(|(kind, ..)| !matches!(kind, MutationKind::Add | MutationKind::Min));
+        let settling = self.writes.iter().filter(|(kind, ..)| {
+            !matches!(kind, MutationKind::Add | MutationKind::Min | MutationKind::CompareAndClear)
+        });
         settling.fold(vec![range], |ranges, write| without(ranges, &extent(write)))
     }
 }
@@ -299,6 +298,11 @@ impl Transaction for MemoryTransaction {
         let attempt = &mut *self.attempt.lock();
         attempt.without_conflict.push(attempt.writes.len());
         attempt.writes.push((MutationKind::Add, key.into(), amount.to_le_bytes().to_vec().into()));
+    }
+
+    fn add_to_total(&self, key: Vec<u8>, amount: i128) {
+        self.write(MutationKind::Add, key.clone(), amount.to_le_bytes().to_vec());
+        self.write(MutationKind::CompareAndClear, key, vec![0; 16]);
     }
 
     fn lower_to(&self, key: Vec<u8>, number: u64) {

@@ -30,8 +30,13 @@ pub enum Error {
     #[error("{0}")]
     Refused(String),
     /// The query might have missed records. Retrying helps only once the index has been built.
-    #[error("index {index} may be incomplete, since {why}: run `RecordStore::reindex`")]
+    #[error(
+        "index {index} may be incomplete, since {why}: run `RecordStore::build_indexes` or `reindex`"
+    )]
     IndexNotBuilt { index: u16, why: String },
+    /// Record `id` was not saved, since `holder` has the same value in a unique index.
+    #[error("record {id} would have the same value as record {holder} in the unique index {index}")]
+    Duplicate { index: u16, id: u64, holder: u64 },
     /// A restore, a failover or the like has undone changes that the reader has seen, so its copy may have
     /// records that the store lacks, and lack others. It must discard its copy and its cursor.
     #[error(
@@ -49,8 +54,26 @@ impl Error {
             Self::Inconsistent(_)
             | Self::Refused(_)
             | Self::IndexNotBuilt { .. }
+            | Self::Duplicate { .. }
             | Self::SyncAfresh => false,
         }
+    }
+
+    /// FoundationDB's code for an error of the store.
+    fn code(&self) -> Option<i32> {
+        match self {
+            Self::Client(error) => Some(error.code()),
+            Self::Foreign { code, .. } => Some(*code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.code() == Some(1036)
+    }
+
+    pub(crate) fn is_too_large(&self) -> bool {
+        self.code() == Some(2101)
     }
 }
 
@@ -197,6 +220,8 @@ pub trait Transaction {
     fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
         self.add(key, amount);
     }
+    /// Adds to a sixteen-byte little-endian integer, without reading it, and clears the key if that leaves zero.
+    fn add_to_total(&self, key: Vec<u8>, amount: i128);
     /// Sets an eight-byte little-endian integer, unless it is lower already.
     fn lower_to(&self, key: Vec<u8>, number: u64);
     /// The last four bytes of `key` say where in the rest of it the versionstamp goes.

@@ -235,6 +235,10 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         self.inner.add_without_conflict(key, amount);
     }
 
+    fn add_to_total(&self, key: Vec<u8>, amount: i128) {
+        self.inner.add_to_total(key, amount);
+    }
+
     fn lower_to(&self, key: Vec<u8>, number: u64) {
         self.inner.lower_to(key, number);
     }

@@ -1,17 +1,19 @@
 //! What the layers on one transaction tell each other.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::{Deref, DerefMut},
 };
 
-use crate::{Error, Result};
+use crate::{Error, Result, Value};
 
 /// Keys that layers have noted in one attempt, to mean what they like. See
 /// [`Transaction::exclusively`](crate::Transaction::exclusively).
 #[derive(Debug, Default)]
 pub struct Claims {
     keys: BTreeSet<Vec<u8>>,
+    /// What layers have written and cannot read back, such as a value with a versionstamp. A commit ends them.
+    pub notes: BTreeMap<Vec<u8>, Value>,
     epoch: Epoch,
 }
 
@@ -32,12 +34,14 @@ impl Claims {
 
     /// The transaction calls this as its commit begins.
     pub fn on_commit(&mut self) {
+        self.notes.clear();
         self.epoch.0 += 1;
     }
 
     /// The transaction calls this as it discards an attempt.
     pub fn on_new_attempt(&mut self) {
         self.keys.clear();
+        self.notes.clear();
         self.epoch.0 += 1;
     }
 }

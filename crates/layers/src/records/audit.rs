@@ -5,28 +5,32 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::Version;
 
 use super::{
-    COUNTERS, Entries, HEADER, Head, MARKS, RECORDS, RECOUNT, Record, RecordId, RecordStore, SINCE,
-    Slot, Stored, Usage, history::since_in, index_state::VERSION_COUNTERS,
+    COUNTERS, HEADER, Head, MARKS, RECORDS, RECOUNT, RecordId, RecordStore, SINCE, Slot, Stored,
+    Usage,
+    history::since_in,
+    index_state::{RENEWALS, VERSION_COUNTERS},
+    totals::Growth,
 };
 use crate::{Error, Result, Row, Scan, Transaction, ensure, range_of, tuple};
 
 type Part = (RecordId, usize);
 
-impl<R: Record> RecordStore<R> {
+impl<R> RecordStore<R> {
     /// Reads the whole store, which must be small enough for one transaction, and returns its
     /// slots. Fails unless every other row is exactly what they call for: each index entry,
-    /// change and counter, and nothing more.
+    /// total, change and counter, and nothing more.
     pub async fn audit(&self, transaction: &impl Transaction) -> Result<Vec<Slot<R>>> {
         let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
         let [parts, marks @ ..] =
             [self.key(&RECORDS), self.key(&HEADER), self.key(&RECOUNT), self.key(&SINCE)];
         let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
-        let ignored = self.key(&MARKS);
+        let ignored = [self.key(&MARKS), self.key(&RENEWALS)];
         let since = self.key(&SINCE);
         let since = rows.iter().find(|(key, _)| *key == since).map(|(_, value)| since_in(value));
         let (parts, derived): (Vec<_>, Vec<_>) = rows
             .into_iter()
-            .filter(|(key, _)| marks.iter().all(|mark| key != mark) && !key.starts_with(&ignored))
+            .filter(|(key, _)| marks.iter().all(|mark| key != mark))
+            .filter(|(key, _)| ignored.iter().all(|prefix| !key.starts_with(prefix)))
             .partition(|(key, _)| key.starts_with(&parts));
         let (slots, leftover) = self.slots(&parts)?;
         if let Some((id, number)) = leftover {
@@ -82,7 +86,7 @@ impl<R: Record> RecordStore<R> {
             for (number, (key, _)) in parts.iter().enumerate() {
                 ensure!(*key == self.part_key(id, number), "record {id} lacks part {number}");
             }
-            slots.push(Slot::decode(id, Stored::assemble(id, first, &parts[1..])?)?);
+            slots.push(self.slot(id, Stored::assemble(id, first, &parts[1..])?)?);
         }
         Ok((slots, leftover))
     }
@@ -90,14 +94,20 @@ impl<R: Record> RecordStore<R> {
     fn derived_rows(&self, slots: &[Slot<R>]) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
         let mut rows = BTreeMap::new();
         let mut counters = BTreeMap::<_, i64>::new();
-        for slot in slots {
-            let (id, entries) = (slot.id, Entries::of(slot.record.as_ref()));
-            let is_current = slot.stored.entries()?.is_none_or(|listed| listed == entries);
+        let due = slots.iter().map(|slot| self.schema.entries(slot.record.as_ref()));
+        let (due, mut totals) = (due.collect::<Result<Vec<_>>>()?, Growth::default());
+        Self::check_distinct(
+            slots.iter().zip(&due).map(|(slot, due)| (slot.id, self.unique(due))),
+        )?;
+        for (slot, entries) in slots.iter().zip(&due) {
+            let id = slot.id;
+            let is_current = slot.stored.entries()?.is_none_or(|listed| listed == *entries);
             ensure!(
                 is_current,
                 "record {id} lists other index entries than it calls for: see `reindex`"
             );
-            rows.extend(entries.0.iter().map(|entry| (self.entry_key(id, entry), Vec::new())));
+            totals.add(entries, 1);
+            rows.extend(entries.rows().map(|entry| (self.entry_key(id, entry), Vec::new())));
             rows.extend(slot.change().map(|change| {
                 (self.change_key(change.at), tuple::pack(&(change.revision, change.deleted)))
             }));
@@ -111,6 +121,9 @@ impl<R: Record> RecordStore<R> {
             counters.entry(self.key(&(COUNTERS, counter))).or_default();
         }
         rows.extend(counters.into_iter().map(|(key, total)| (key, total.to_le_bytes().to_vec())));
+        rows.extend(
+            self.total_rows(totals).map(|(key, total)| (key, total.to_le_bytes().to_vec())),
+        );
         Ok(rows)
     }
 }

@@ -13,7 +13,7 @@ use ledgerline_client::Restores;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
 use super::{
-    CHANGES, Change, Cursor, DESTROYED, FORMER_SINCE, HEADER, Record, RecordId, RecordStore, SINCE,
+    CHANGES, Change, Cursor, DESTROYED, FORMER_SINCE, HEADER, RecordId, RecordStore, SINCE,
     WRITERS, restore_tag::RestoreTag,
 };
 use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
@@ -22,7 +22,7 @@ use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
 pub(super) const OWN_STAMP: Versionstamp =
     Versionstamp { version: Version(u64::MAX), index: u16::MAX };
 
-impl<R: Record> RecordStore<R> {
+impl<R> RecordStore<R> {
     /// All that has ever broken the store's history. It fetches any news, so that later checks take no request.
     pub(super) async fn past(&self, tx: &impl Transaction) -> Result<Continuity> {
         self.continuity(tx, Version(0)).await

@@ -30,8 +30,9 @@ pub struct IndexChecks {
     pub(crate) client: OnceLock<u64>,
 }
 
-/// The addresses of the functions that define a type of record's indexes.
-pub(super) type Definitions = [usize; 2];
+/// The addresses of the functions that define a type of record's indexes, or a schema's number, and
+/// a hash of which indexes are aggregate.
+pub(super) type Definitions = [usize; 3];
 /// An index's prefix, its version, and its definition.
 pub(super) type Subject = (Vec<u8>, Option<IndexVersion>, Definitions);
 /// A store's prefix, and the version of the last notice about its range.
@@ -45,6 +46,8 @@ pub(super) struct Check {
     pub through: Option<Cursor>,
     /// In order, the records that the comparing transaction had overwritten. It may not have committed.
     pub hidden: Vec<RecordId>,
+    /// It holds only while the index's counter of renewals has this value.
+    pub renewals: i64,
 }
 
 impl Check {

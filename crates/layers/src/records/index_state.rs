@@ -1,6 +1,6 @@
 //! Whether an index has the entries of every record. A query fails unless it is known to.
 //!
-//! Each record is stored with the [`Record::INDEX_VERSIONS`] of the release that saved it, and for
+//! Each record is stored with the [versions](super::Record::INDEX_VERSIONS) of the release that saved it, and for
 //! each version of an index a counter holds how many records have it. The index is built when that
 //! equals the number of records. So a writer reads nothing for it, any number of builders may
 //! work at once or stop halfway, and a save by an older release is noticed.
@@ -8,8 +8,9 @@
 //! Without that proof, the query compares every record with the present definitions, oldest change
 //! first. Its client remembers how far it got after each page. So a comparison that outlasts its
 //! transaction goes on in the retry, and the next query compares only what has changed since.
+//! A build changes entries without a change in the log, so it makes all clients compare that index anew.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
@@ -17,14 +18,15 @@ use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
     CHANGE_COUNT, CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS,
-    RECORD_COUNT, RECORDS, Record, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
-    entries::{Entries, Entry, IndexVersions},
-    index_checks::{Check, Definitions, Subject},
+    RECORD_COUNT, RECORDS, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
+    entries::{Entry, id_in},
+    index_checks::{Check, Subject},
 };
 use crate::{Continuity, Epoch, Error, Result, Scan, Transaction, range_of, tuple};
 
 /// The counters of index versions follow those of [`Usage`].
 pub(super) const VERSION_COUNTERS: u16 = 3;
+pub(super) const RENEWALS: (u16, u16, &str) = (COUNTERS, VERSION_COUNTERS, "renewals");
 /// A comparison reads about this much at a time. A store within both limits is *small*.
 const PAGE_BYTES: usize = 1 << 20;
 const PAGE_CHANGES_MAX: usize = 2000;
@@ -32,15 +34,66 @@ const PAGE_CHANGES_MIN: usize = 16;
 /// A small store is read at once, unless its deleted records bring it to this many rows.
 const WHOLE_STORE_ROWS_MAX: usize = 50_000;
 
-struct Counters {
+/// How far an index with a version has been built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexProgress {
+    /// The records that have its present version. It is built when that is all of them.
+    pub indexed: i64,
+    pub records: i64,
+}
+
+pub(super) struct Counters {
     rows: BTreeMap<Bytes, Bytes>,
-    records: i64,
+    pub records: i64,
+    pub bytes: i64,
     is_small: bool,
 }
 
-impl<R: Record> RecordStore<R> {
+impl<R> RecordStore<R> {
     pub(super) fn version_counter(&self, (index, version): (IndexId, IndexVersion)) -> Vec<u8> {
         self.key(&(COUNTERS, VERSION_COUNTERS, index, version))
+    }
+
+    fn renewal_counter(&self, index: IndexId) -> Vec<u8> {
+        self.key(&(RENEWALS.0, RENEWALS.1, RENEWALS.2, index))
+    }
+
+    /// The amount differs from any other client's. Were it 1, a client that has seen its own renewal, which then did
+    /// not commit, would overlook the next.
+    pub(super) fn note_renewal(&self, tx: &impl Transaction, index: IndexId, at: Version) {
+        let writer = tx.index_checks().writer(self.schema.definitions());
+        tx.add_without_conflict(
+            self.renewal_counter(index),
+            (writer.wrapping_add(at.0) | 1) as i64,
+        );
+    }
+
+    /// Conflicts with nobody. `None` if the index has no version.
+    pub async fn index_progress(
+        &self,
+        transaction: &impl Transaction,
+        index: IndexId,
+    ) -> Result<Option<IndexProgress>> {
+        let Some(version) = self.schema.version_of(index) else { return Ok(None) };
+        let Counters { rows, records, .. } = self.counters(transaction).await?;
+        let indexed = decode_counter(rows.get(&self.version_counter((index, version))[..]))?;
+        Ok(Some(IndexProgress { indexed, records }))
+    }
+
+    /// An error for the first index that some record has in another version than the present one, or should not have.
+    pub(super) fn first_unbuilt(&self, counters: &Counters) -> Result<Option<Error>> {
+        let Counters { rows, records, .. } = counters;
+        let space = self.space.subspace(&(COUNTERS, VERSION_COUNTERS));
+        let declared = &self.schema.versions.0;
+        let stored = rows.keys().filter_map(|key| space.unpack(key).ok());
+        for version in BTreeSet::from_iter(stored.chain(declared.iter().copied())) {
+            let count = decode_counter(rows.get(&self.version_counter(version)[..]))?;
+            if count != if declared.contains(&version) { *records } else { 0 } {
+                let why = "some records were saved under other definitions";
+                return Ok(Some(not_built(version.0, why.into())));
+            }
+        }
+        Ok(None)
     }
 
     /// The index in which `range` lies.
@@ -59,10 +112,10 @@ impl<R: Record> RecordStore<R> {
 
     /// Each save writes this key, which names all its release's versions, and then its client and definitions.
     pub(super) fn own_writer_key(&self, tx: &impl Transaction) -> Vec<u8> {
-        let mut key = self.writers_prefix(&IndexVersions::declared::<R>().0);
+        let mut key = self.writers_prefix(&self.schema.versions.0);
         // No version begins with this byte.
         key.push(0);
-        key.extend(tx.index_checks().writer(definitions::<R>()).to_be_bytes());
+        key.extend(tx.index_checks().writer(self.schema.definitions()).to_be_bytes());
         key
     }
 
@@ -90,12 +143,12 @@ impl<R: Record> RecordStore<R> {
 
     /// It conflicts with no writer that is known to have the same index. Without a version, that is only this client.
     pub(super) async fn check_built(&self, tx: &impl Transaction, index: IndexId) -> Result<()> {
-        let Some(&(_, version)) = R::INDEX_VERSIONS.iter().find(|it| it.0 == index) else {
+        let Some(version) = self.schema.version_of(index) else {
             self.conflict_with_writers_unlike(tx, &self.own_writer_key(tx));
             self.conflict_with_old_writers(tx, None);
             return Box::pin(self.compare(tx, index, None, self.counters(tx))).await;
         };
-        let mut versions = IndexVersions::declared::<R>().0;
+        let mut versions = self.schema.versions.0.clone();
         versions.retain(|version| version.0 <= index);
         self.conflict_with_writers_unlike(tx, &self.writers_prefix(&versions));
         let counters = self.counters(tx).await?;
@@ -111,14 +164,14 @@ impl<R: Record> RecordStore<R> {
         }
     }
 
-    async fn counters(&self, tx: &impl Transaction) -> Result<Counters> {
+    pub(super) async fn counters(&self, tx: &impl Transaction) -> Result<Counters> {
         let scan = Scan::of(KeyRange::new(self.key(&RECORD_COUNT), self.key(&MARKS))).snapshot();
         let rows = BTreeMap::from_iter(tx.scan(scan).await?);
         let count = |(counter, _)| decode_counter(rows.get(&self.key(&(COUNTERS, counter))[..]));
         let [records, bytes, _] = Usage::default().counters().map(count);
         let (records, bytes) = (records?, bytes?);
         let is_small = records <= PAGE_CHANGES_MAX as i64 && bytes <= PAGE_BYTES as i64;
-        Ok(Counters { rows, records, is_small })
+        Ok(Counters { rows, records, bytes, is_small })
     }
 
     /// Fails if any record has other entries in `index` than it calls for. With no change since the
@@ -130,10 +183,16 @@ impl<R: Record> RecordStore<R> {
         version: Option<IndexVersion>,
         counters: impl Future<Output = Result<Counters>>,
     ) -> Result<()> {
-        let functions = definitions::<R>();
+        let functions = self.schema.definitions();
         let (subject, epoch) = (&(self.key(&(INDEXES, index)), version, functions), tx.epoch());
-        let (counters, (earlier, mut page)) =
+        let (counters, (mut earlier, mut page)) =
             try_join(counters, self.first_page(tx, subject)).await?;
+        let renewals = decode_counter(counters.rows.get(&self.renewal_counter(index)[..]))?;
+        if earlier.through.is_some() && earlier.renewals != renewals {
+            tx.index_checks().forget(subject);
+            let first = self.others_changes(tx, None, tx.read_version().await?, PAGE_CHANGES_MIN);
+            (earlier, page) = (Check::default(), first.await?);
+        }
         let read_version = tx.read_version().await?;
         let (mut through, mut ids) = (earlier.through, earlier.hidden.clone());
         let (mut limit, mut may_read_whole) = (PAGE_CHANGES_MIN, counters.is_small);
@@ -159,7 +218,8 @@ impl<R: Record> RecordStore<R> {
             let read = slots.iter().filter(|_| is_last).filter_map(Slot::change);
             through = through.max(read.chain(page.last().copied()).map(|change| change.at).max());
             if let Some(hidden) = self.hidden_records(tx, epoch, &earlier) {
-                tx.index_checks().remember(subject, Check { read_version, through, hidden });
+                tx.index_checks()
+                    .remember(subject, Check { read_version, through, hidden, renewals });
             }
             if is_last {
                 break;
@@ -271,7 +331,7 @@ impl<R: Record> RecordStore<R> {
         index: IndexId,
         slot: &Slot<R>,
     ) -> Result<()> {
-        let due = Entries::of(slot.record.as_ref()).0;
+        let due = self.schema.entries(slot.record.as_ref())?.0;
         let is_in_index = |entry: &&Entry| id_in(entry) == Some(index);
         let is_current = match slot.stored.entries()? {
             Some(listed) => listed.0.iter().filter(is_in_index).eq(due.iter().filter(is_in_index)),
@@ -283,18 +343,6 @@ impl<R: Record> RecordStore<R> {
         let outdated = || format!("record {} was saved under other definitions", slot.id);
         is_current.then_some(()).ok_or_else(|| not_built(index, outdated()))
     }
-}
-
-/// Each inlined copy could name other copies of the functions.
-#[inline(never)]
-fn definitions<R: Record>() -> Definitions {
-    [R::index as *const () as usize, R::decode as *const () as usize]
-}
-
-/// The index of a packed `(index, value)`.
-fn id_in(entry: &[u8]) -> Option<IndexId> {
-    // The id takes one to three bytes, and what follows need not be a tuple.
-    (1..=3).find_map(|bytes| tuple::unpack(entry.get(..bytes)?).ok())
 }
 
 fn not_built(index: IndexId, why: String) -> Error {

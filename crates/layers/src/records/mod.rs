@@ -10,42 +10,55 @@
 //! (COUNTERS, "since")        a version after which the store has not been destroyed
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
+//! (COUNTERS, 3, "renewals", index)  changes whenever a build alters entries there, which the change log does not show
+//! (COUNTERS, 4, "built")     how far `build_indexes` has come
 //! (COUNTERS, 4, "destroyed") the stamp of the last `destroy`
 //! (COUNTERS, 4, "since")     the same, where releases up to protocol 12 kept it; only read
 //! (RECOUNT)                  a mark, while `recount` runs
+//! (TOTALS, index, value, 0)  a count and a sum
 //! (WRITERS, index, version, .., writer)  no row: only for conflicts between releases
 //! ```
 //!
 //! A deleted record leaves its first row behind, so that devices that sync later learn of it.
 
 mod audit;
+mod batches;
+mod build;
 mod entries;
+mod expiry;
+mod feed;
 mod history;
 mod index_checks;
 mod index_state;
-mod progress;
+mod query;
 mod recount;
+mod reindex;
 mod restore_tag;
+mod schema;
 mod slot;
 mod sync;
+mod totals;
+mod unique;
 mod wholeness;
 mod write;
 
-use std::marker::PhantomData;
-
 use bytes::Bytes;
-use entries::Entries;
 pub use entries::IndexEntries;
+pub use feed::{ChangedRecord, LastSync, RecordChanges, RecordFeed, RecordFeedError};
 use futures::future::try_join3;
 pub use index_checks::IndexChecks;
+pub use index_state::IndexProgress;
 use ledgerline_client::Error as ClientError;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp};
+pub use query::{AnyValue, Continuation, Page};
+pub use schema::{Codec, Indexes, Schema};
 pub use slot::Slot;
 use slot::{Head, Stored};
+pub use totals::Total;
 
 use crate::{
-    Error, Result, Row, Scan, Transaction, ensure, range_of,
-    tuple::{self, Subspace, TuplePack, TupleUnpack},
+    Claims, Error, Result, Row, Scan, Transaction, ensure,
+    tuple::{self, Subspace, TuplePack},
 };
 
 const FORMAT: u8 = 1;
@@ -56,9 +69,13 @@ const INDEXES: u16 = 2;
 const CHANGES: u16 = 3;
 const COUNTERS: u16 = 4;
 const RECOUNT: u16 = 5;
+const TOTALS: u16 = 6;
 const WRITERS: u16 = 7;
+/// Only in claims: the values of unique indexes that a transaction's own saves hold.
+const TAKEN: u16 = 8;
 /// The audit of protocol 11 passes over these keys, where its unfinished `reindex` leaves rows.
 const MARKS: (u16, u16) = (COUNTERS, 4);
+const BUILT: (u16, u16, &str) = (MARKS.0, MARKS.1, "built");
 const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
 /// The first key after the change log, so that a sync which catches up reads it in the same scan.
 const SINCE: (u16, &str) = (COUNTERS, "since");
@@ -81,6 +98,14 @@ pub trait Record: Sized {
     /// With one, a query knows from a counter whether the index is built. Without, each client
     /// reads every record once.
     const INDEX_VERSIONS: &[(IndexId, IndexVersion)] = &[];
+    /// The indexes in which a value belongs to one record: saving another with it fails with
+    /// [`Error::Duplicate`]. Each needs a version.
+    const UNIQUE_INDEXES: &[IndexId] = &[];
+    /// The indexes that keep a count and a sum for each value: see [`RecordStore::total`].
+    const AGGREGATE_INDEXES: &[IndexId] = &[];
+    /// The index in which a record lists when [`RecordStore::expire`] may delete it, as an integer of
+    /// milliseconds since 1970. One that lists nothing there never expires.
+    const EXPIRY_INDEX: Option<IndexId> = None;
 
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: Bytes) -> Option<Self>;
@@ -131,12 +156,20 @@ impl Usage {
 
 pub struct RecordStore<R> {
     space: Subspace,
-    records: PhantomData<fn(R) -> R>,
+    schema: Schema<R>,
 }
 
-impl<R: Record> RecordStore<R> {
-    pub fn new(space: Subspace) -> Self {
-        Self { space, records: PhantomData }
+impl<R> RecordStore<R> {
+    pub fn new(space: Subspace) -> Self
+    where
+        R: Record,
+    {
+        Self::with_schema(space, Schema::of())
+    }
+
+    /// For records whose type is known only at run time, as in a binding for another language.
+    pub fn with_schema(space: Subspace, schema: Schema<R>) -> Self {
+        Self { space, schema }
     }
 
     pub fn create(&self, transaction: &impl Transaction, label: &[u8]) {
@@ -151,20 +184,32 @@ impl<R: Record> RecordStore<R> {
         Ok(Some(header.slice(1..)))
     }
 
-    /// Fails if this transaction has written the record, whose stamp is not yet known.
+    /// A record that this transaction has saved is as it was saved, and has no [`Slot::change`] yet.
     pub async fn load(&self, transaction: &impl Transaction, id: RecordId) -> Result<Slot<R>> {
-        Slot::decode(id, self.fetch(transaction, id).await?)
+        self.slot(id, self.fetch(transaction, id).await?)
+    }
+
+    fn slot(&self, id: RecordId, stored: Stored) -> Result<Slot<R>> {
+        let record = stored.record().map(|bytes| self.schema.decode(id, bytes)).transpose()?;
+        Ok(Slot { id, record, stored })
     }
 
     async fn fetch(&self, transaction: &impl Transaction, id: RecordId) -> Result<Stored> {
         let (key, epoch) = (self.part_key(id, 0), transaction.epoch());
-        let check_unwritten = || {
-            transaction.exclusively(|_, claims| match claims.contains(&key) {
-                true => Err(ClientError::Unreadable),
-                false => claims.check_epoch(epoch),
+        let written = || {
+            transaction.exclusively(|_, claims| {
+                claims.check_epoch(epoch)?;
+                own_write(claims, id, &key)
             })
         };
-        check_unwritten()?;
+        if let Some(written) = written()? {
+            // No store shows a row that awaits its stamp. If there is none, the program has cleared it since.
+            return match Box::pin(transaction.get(key)).await {
+                Ok(None) => Err(ClientError::Unreadable.into()),
+                Err(error) if !error.is_unreadable() => Err(error),
+                _ => Ok(written),
+            };
+        }
         let Some(first) = transaction.get(key.clone()).await? else { return Ok(Stored::default()) };
         let head = Head::decode(&first)?;
         let mut rest = Vec::new();
@@ -173,42 +218,11 @@ impl<R: Record> RecordStore<R> {
             // Most records have one part, and their futures should not be the larger for this.
             rest = Box::pin(transaction.scan(Scan::of(range))).await?;
             // Otherwise these could be parts of a save that came after the first row was read.
-            check_unwritten()?;
+            if let Some(written) = written()? {
+                return Ok(written);
+            }
         }
         Stored::assemble(id, &first, &rest)
-    }
-
-    /// A scan of a whole index, for [`Self::entries`].
-    pub fn index(&self, index: IndexId) -> Scan {
-        Scan::of(range_of(&self.space.subspace(&(INDEXES, index))))
-    }
-
-    /// A scan of an index's entries for one value.
-    pub fn index_equal(&self, index: IndexId, value: impl TuplePack) -> Scan {
-        Scan::of(range_of(&self.space.subspace(&(INDEXES, index, value))))
-    }
-
-    /// A scan of an index's entries from `begin` up to, but not including, `end`.
-    pub fn index_between<V: TuplePack>(&self, index: IndexId, begin: V, end: V) -> Scan {
-        let [begin, end] = [begin, end].map(|value| self.key(&(INDEXES, index, value)));
-        Scan::of(KeyRange::new(begin, end))
-    }
-
-    /// Fails with [`Error::IndexNotBuilt`] rather than miss a record that the index lacks.
-    pub async fn entries<V: for<'a> TupleUnpack<'a>>(
-        &self,
-        transaction: &impl Transaction,
-        scan: Scan,
-    ) -> Result<Vec<(V, RecordId)>> {
-        let entry = |(key, _): &Row| {
-            let (_, _, value, id): (u16, IndexId, V, RecordId) = self.space.unpack(key)?;
-            Ok((value, id))
-        };
-        let is_built = self.check_built(transaction, self.index_of(&scan.range)?);
-        let (rows, (), past) =
-            try_join3(transaction.scan(scan), is_built, self.past(transaction)).await?;
-        self.check_whole(transaction, past).await?;
-        rows.iter().map(entry).collect()
     }
 
     /// Conflicts with every writer of the store, so read it in a transaction that writes nothing.
@@ -221,7 +235,11 @@ impl<R: Record> RecordStore<R> {
     }
 
     fn entry_key(&self, id: RecordId, entry: &[u8]) -> Vec<u8> {
-        let mut key = self.key(&INDEXES);
+        self.key_in(INDEXES, entry, id)
+    }
+
+    fn key_in(&self, table: u16, entry: &[u8], id: RecordId) -> Vec<u8> {
+        let mut key = self.key(&table);
         key.extend_from_slice(entry);
         tuple::pack_into(&id, &mut key);
         key
@@ -253,6 +271,14 @@ impl<R: Record> RecordStore<R> {
         tuple::pack_into(tuple, &mut key);
         key
     }
+}
+
+/// The record whose first row has `key`, if this attempt has written it.
+fn own_write(claims: &Claims, id: RecordId, key: &[u8]) -> Result<Option<Stored>> {
+    if !claims.contains(key) {
+        return Ok(None);
+    }
+    Stored::assemble(id, claims.notes.get(key).ok_or(ClientError::Unreadable)?, &[]).map(Some)
 }
 
 fn decode_counter(value: Option<&Bytes>) -> Result<i64> {

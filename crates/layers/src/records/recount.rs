@@ -7,13 +7,13 @@ use futures::future::try_join_all;
 use ledgerline_protocol::{KeyRange, Version};
 
 use super::{
-    BARE_STAMP, COUNTERS, Cursor, RECOUNT, Record, RecordId, RecordStore, Usage, history::stamp_in,
+    BARE_STAMP, COUNTERS, Cursor, RECOUNT, RecordId, RecordStore, Usage, history::stamp_in,
 };
 use crate::{Continuity, Error, Result, Scan, Store, Transaction};
 
 const PAGE_RECORDS: usize = 100;
 
-impl<R: Record> RecordStore<R> {
+impl<R> RecordStore<R> {
     /// Sets the usage counters to what the records call for, and clears parts that belong to none.
     /// It follows the change log to its end, so writers may go on. It takes some dozens of bytes of
     /// memory for each record.

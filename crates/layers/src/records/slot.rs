@@ -1,13 +1,13 @@
 //! How one record is laid out over its rows.
 
 use bytes::{Buf, BufMut, Bytes};
-use ledgerline_protocol::Versionstamp;
+use ledgerline_protocol::{Version, Versionstamp};
 
 use super::{
-    Change, Cursor, Record, RecordId, Usage,
+    Change, Cursor, RecordId, Usage,
     entries::{Entries, IndexVersions},
 };
-use crate::{Error, Result, Row, ensure};
+use crate::{Result, Row, ensure};
 
 /// Records are cut into parts of this size, well under the limit on values.
 pub(super) const PART_BYTES: usize = 10_000;
@@ -22,7 +22,7 @@ pub struct Slot<R> {
 }
 
 /// A record's rows, joined but not decoded.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Stored {
     head: Option<Head>,
     /// The record, and then the list of its index entries.
@@ -40,7 +40,7 @@ pub(super) struct Stored {
 ///
 /// A deleted record has all ones in both lengths. Builds up to 3cd6cf4 wrote no list, and read the two
 /// as one number. So they refuse a record that has a list, and cannot leave its entries behind.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Head {
     pub stamp: Versionstamp,
     revision: u64,
@@ -62,7 +62,7 @@ impl<R> Slot<R> {
         self.stored.revision()
     }
 
-    /// The record's entry in the change log.
+    /// The record's entry in the change log. `None` too if it was saved by the transaction that loaded it.
     pub fn change(&self) -> Option<Change> {
         self.stored.change(self.id)
     }
@@ -76,15 +76,6 @@ impl<R> Slot<R> {
     pub(super) fn usage(&self) -> Usage {
         let (bytes, changes) = (self.bytes() as i64, self.revision() as i64);
         Usage { records: self.record.is_some().into(), bytes, changes }
-    }
-
-    pub(super) fn decode(id: RecordId, stored: Stored) -> Result<Self>
-    where
-        R: Record,
-    {
-        let malformed = || Error::Inconsistent(format!("record {id} cannot be decoded"));
-        let decode = |bytes| R::decode(bytes).ok_or_else(malformed);
-        Ok(Self { id, record: stored.record().map(decode).transpose()?, stored })
     }
 }
 
@@ -107,7 +98,8 @@ impl Stored {
 
     pub fn change(&self, id: RecordId) -> Option<Change> {
         let Head { stamp, revision, length, .. } = self.head?;
-        Some(Change { at: Cursor { stamp, id }, revision, deleted: length.is_none() })
+        let change = Change { at: Cursor { stamp, id }, revision, deleted: length.is_none() };
+        (stamp != Head::NO_STAMP).then_some(change)
     }
 
     /// The encoded record's size, if there is a record.
@@ -148,29 +140,30 @@ impl Stored {
 }
 
 impl Head {
-    const BYTES: usize = Versionstamp::BYTES + 16;
+    /// Stands for the stamp of a commit that is still to come.
+    pub const NO_STAMP: Versionstamp = Versionstamp { version: Version(0), index: 0 };
+    pub const BYTES: usize = Versionstamp::BYTES + 16;
     const DELETED: (u32, u32) = (u32::MAX, u32::MAX);
     const COVERED: u32 = 1 << 31;
 
-    /// A first row for `set_versionstamped_value`, given the lengths of the record and of its list.
-    /// No transaction can commit one whose lengths do not fit.
-    pub fn template(
-        revision: u64,
+    /// The head and all the body, given the lengths of the record and of its list. No transaction can commit one
+    /// whose lengths do not fit.
+    pub fn with_body(
+        (stamp, revision): (Versionstamp, u64),
         lengths: Option<(usize, usize)>,
         is_covered: bool,
-        first_part: impl Buf,
-    ) -> Vec<u8> {
+        body: impl Buf,
+    ) -> Bytes {
         let flag = if is_covered { Self::COVERED } else { 0 };
         let (length, list) = lengths
             .map_or(Self::DELETED, |(record, list)| (record as u32, (list as u32 + 1) | flag));
-        let mut row = Vec::with_capacity(Self::BYTES + first_part.remaining() + 4);
-        row.put_bytes(0, Versionstamp::BYTES);
+        let mut row = Vec::with_capacity(Self::BYTES + body.remaining());
+        row.put_slice(&stamp.to_bytes());
         row.put_u64_le(revision);
         row.put_u32_le(length);
         row.put_u32_le(list);
-        row.put(first_part);
-        row.put_u32_le(0);
-        row
+        row.put(body);
+        row.into()
     }
 
     pub fn decode(mut row: &[u8]) -> Result<Self> {

@@ -4,11 +4,11 @@ use futures::future::{join, try_join};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    CHANGES, Change, Cursor, Record, RecordStore, SINCE, history::since_in, restore_tag::RestoreTag,
+    CHANGES, Change, Cursor, RecordStore, SINCE, history::since_in, restore_tag::RestoreTag,
 };
 use crate::{Error, Result, Scan, Transaction, tuple};
 
-impl<R: Record> RecordStore<R> {
+impl<R> RecordStore<R> {
     /// The records that have changed since `cursor`, in the order of their latest commits. Fails with
     /// [`SyncAfresh`](crate::Error::SyncAfresh) if the store's history no longer passes through the cursor.
     ///

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
 use super::{
-    CHANGES, INDEXES, RECORDS, Record, RecordId, RecordStore,
+    CHANGES, INDEXES, RECORDS, RecordId, RecordStore,
     entries::Entries,
     history::OWN_STAMP,
     slot::{Head, Stored},
@@ -19,7 +19,7 @@ use crate::{Continuity, Error, Result, Row, Scan, Transaction, range_of};
 
 const PAGE_ROWS: usize = 200;
 
-impl<R: Record> RecordStore<R> {
+impl<R> RecordStore<R> {
     /// Fails if the store may have only some of its rows. `past` is what [`Self::past`] has said.
     pub(super) async fn check_whole(&self, tx: &impl Transaction, past: Continuity) -> Result<()> {
         Err(Error::Refused(match past {
@@ -32,9 +32,7 @@ impl<R: Record> RecordStore<R> {
     }
 
     async fn is_whole(&self, tx: &impl Transaction) -> Result<bool> {
-        if let Some(stamp) = self.last_destruction(tx).await?
-            && self.is_after_mishap(tx, stamp).await?
-        {
+        if self.is_destroyed_after_mishap(tx).await? {
             return Ok(true);
         }
         let at = tx.read_version().await?;
@@ -42,6 +40,11 @@ impl<R: Record> RecordStore<R> {
             Some(oldest) if !self.is_after_mishap(tx, oldest.at.stamp).await? => Ok(false),
             _ => self.are_all_rows_sound(tx, at).await,
         }
+    }
+
+    pub(super) async fn is_destroyed_after_mishap(&self, tx: &impl Transaction) -> Result<bool> {
+        let Some(stamp) = self.last_destruction(tx).await? else { return Ok(false) };
+        self.is_after_mishap(tx, stamp).await
     }
 
     async fn is_after_mishap(&self, tx: &impl Transaction, stamp: Versionstamp) -> Result<bool> {
@@ -115,6 +118,6 @@ impl<R: Record> RecordStore<R> {
             return Ok(true);
         };
         Ok(found.0.is_subset(&listed.0)
-            && (!is_in_page || self.has_entries(tx, id, &Vec::from_iter(&listed.0)).await?))
+            && (!is_in_page || self.has_entries(tx, id, &Vec::from_iter(listed.rows())).await?))
     }
 }

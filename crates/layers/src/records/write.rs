@@ -4,22 +4,25 @@
 //!
 //! - Each record lists the entries that were written with it, and those are what is cleared. The
 //!   present [`Record::index`] may not be the one that made them.
-//! - An attempt changes a record at most once. It claims the record's first row in the same step as
-//!   it writes, so this holds for calls that overlap, and under any options.
+//! - An attempt claims a record's first row, and notes the record, in the same step as it writes. A later
+//!   write must have read that note, and replaces it. So this holds for calls that overlap, and under any options.
 //! - That step conflicts over the first row, whichever handle has read it.
 //! - That step is in the same attempt as the read, and no commit or retry comes in the middle of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::{Buf, Bytes};
-use futures::future::try_join_all;
-use ledgerline_protocol::{KeyRange, Version, key_after};
+use bytes::Buf;
+use futures::future::{try_join, try_join_all};
+use ledgerline_protocol::{Version, key_after};
 
 use super::{
-    BARE_STAMP, BYTE_COUNT, CHANGES, COUNTERS, DESTROYED, INDEXES, RECORDS, Record, RecordId,
-    RecordStore, SINCE, Slot, Usage,
-    entries::{Entries, IndexVersions},
+    BARE_STAMP, BYTE_COUNT, CHANGES, COUNTERS, DESTROYED, INDEXES, RecordId, RecordStore, SINCE,
+    Slot, Usage,
+    entries::{Entries, IndexVersions, id_in, is_share},
+    own_write,
     slot::{Head, PART_BYTES, Stored},
+    totals::Growth,
+    unique::Lookups,
 };
 use crate::{Claims, Epoch, Error, Result, Scan, Transaction, packed_elements, range_of, tuple};
 
@@ -30,11 +33,11 @@ const SEARCH_PAGE_ROWS: usize = 2000;
 const LIST_BYTES_FIRST: usize = 128;
 
 /// One record's change, ready to be written.
-struct Replacement {
-    id: RecordId,
-    old: Stored,
+pub(super) struct Replacement {
+    pub id: RecordId,
+    pub old: Stored,
     /// What the old record lists, and is therefore in the indexes.
-    listed: Entries,
+    pub listed: Entries,
     /// What was found in the indexes, if it has no list.
     found: Entries,
     /// The new record's length, unless it is deleted.
@@ -42,49 +45,53 @@ struct Replacement {
     /// The new record, and the list that follows it.
     record: Vec<u8>,
     list: Vec<u8>,
-    entries: Entries,
-    versions: IndexVersions,
+    pub entries: Entries,
+    /// Only the list changes. The record keeps its bytes, its revision and its place in the change log.
+    is_renewal: bool,
 }
 
-impl Replacement {
-    fn new(id: RecordId, old: Stored, new: Option<&impl Record>) -> Result<Self> {
-        Self::with_bytes(id, old, new, new.map(Record::encode))
-    }
-
-    /// Changes only the entries. Encoding the record again would lose whatever its decoder skips.
-    fn reindexed(slot: Slot<impl Record>) -> Result<Self> {
-        let bytes = slot.stored.record().map(Vec::from);
-        Self::with_bytes(slot.id, slot.stored, slot.record.as_ref(), bytes)
-    }
-
-    fn with_bytes(
+impl<R> RecordStore<R> {
+    pub(super) fn replacement(
+        &self,
         id: RecordId,
         old: Stored,
-        new: Option<&impl Record>,
+        new: Option<&R>,
+    ) -> Result<Replacement> {
+        let record = new.map(|new| self.schema.encode(new)).transpose()?;
+        self.with_list(id, old, record, self.schema.entries(new)?)
+    }
+
+    /// The renewal of the record's entries, unless they are current. Encoding the record again would lose whatever
+    /// its decoder skips.
+    pub(super) fn reindexed(&self, slot: Slot<R>) -> Result<Option<Replacement>> {
+        let due = self.schema.entries(slot.record.as_ref())?;
+        let is_current = slot.stored.index_versions() == self.schema.versions
+            && slot.stored.entries()?.as_ref() == Some(&due);
+        if is_current || slot.record.is_none() {
+            return Ok(None);
+        }
+        let bytes = slot.stored.record().map(Vec::from);
+        let change = self.with_list(slot.id, slot.stored, bytes, due)?;
+        Ok(Some(Replacement { is_renewal: true, ..change }))
+    }
+
+    fn with_list(
+        &self,
+        id: RecordId,
+        old: Stored,
         record: Option<Vec<u8>>,
-    ) -> Result<Self> {
-        let entries = Entries::of(new);
+        entries: Entries,
+    ) -> Result<Replacement> {
         let length = record.as_ref().map(Vec::len);
         let (record, mut list) = (record.unwrap_or_default(), Vec::with_capacity(LIST_BYTES_FIRST));
-        let versions = IndexVersions::of(new);
-        versions.encode_into(&mut list)?;
+        if length.is_some() {
+            self.schema.versions.encode_into(&mut list)?;
+        }
         entries.encode_into(&mut list)?;
-        let listed = old.entries()?.unwrap_or_default();
-        Ok(Self {
-            id,
-            old,
-            listed,
-            found: Entries::default(),
-            length,
-            record,
-            list,
-            entries,
-            versions,
-        })
+        let (listed, found) = (old.entries()?.unwrap_or_default(), Entries::default());
+        Ok(Replacement { id, old, listed, found, length, record, list, entries, is_renewal: false })
     }
-}
 
-impl<R: Record> RecordStore<R> {
     pub async fn save(&self, transaction: &impl Transaction, id: RecordId, new: &R) -> Result<()> {
         self.save_all(transaction, [(id, Some(new))]).await
     }
@@ -95,14 +102,14 @@ impl<R: Record> RecordStore<R> {
         let old = self.fetch(transaction, id).await?;
         match old.length() {
             Some(_) => {
-                self.replace(transaction, epoch, vec![Replacement::new(id, old, None::<&R>)?]).await
+                self.replace(transaction, epoch, vec![self.replacement(id, old, None)?]).await
             }
             None => Ok(()),
         }
     }
 
-    /// Saves each record, or deletes it for `None`. It fails, and writes nothing, if this transaction
-    /// has written one of them already, or if an id comes twice.
+    /// Saves each record, or deletes it for `None`. It fails, and writes nothing, if an id comes twice,
+    /// or if a call that overlaps with it writes one of them first.
     pub async fn save_all<'a>(
         &self,
         transaction: &impl Transaction,
@@ -116,7 +123,7 @@ impl<R: Record> RecordStore<R> {
         let old = try_join_all(ids.iter().map(|&id| self.fetch(transaction, id))).await?;
         let changes = ids.into_iter().zip(old).zip(records);
         let changes: Result<_> =
-            changes.map(|((id, old), new)| Replacement::new(id, old, new)).collect();
+            changes.map(|((id, old), new)| self.replacement(id, old, new)).collect();
         self.replace(transaction, epoch, changes?).await
     }
 
@@ -124,7 +131,9 @@ impl<R: Record> RecordStore<R> {
     pub fn destroy(&self, transaction: &impl Transaction) {
         transaction.exclusively(|transaction, claims| {
             let everything = range_of(&self.space);
-            claims.extract_if(everything.begin.to_vec()..everything.end.to_vec(), |_| true).count();
+            let keys = everything.begin.to_vec()..everything.end.to_vec();
+            claims.notes.extract_if(keys.clone(), |_, _| true).count();
+            claims.extract_if(keys, |_| true).count();
             // From now on, what a save has read of the store no longer counts.
             claims.insert(self.space.bytes().into());
             transaction.clear_range(everything);
@@ -136,71 +145,7 @@ impl<R: Record> RecordStore<R> {
         transaction.set_versionstamped_value_unseen(self.key(&DESTROYED), BARE_STAMP.into());
     }
 
-    /// One step in bringing the indexes into line with the present [`Record::index`]. Begin without a
-    /// `cursor`, and go on with the one that is returned, in a new transaction, until there is none.
-    /// It refuses the cursor of another process, type of record or store.
-    ///
-    /// Each step looks at `limit` rows. It clears the entries that belong to no record, and renews those of
-    /// each record that lists other entries than it calls for, has other versions, or has no list.
-    /// A record's own bytes stay as they are.
-    pub async fn reindex(
-        &self,
-        transaction: &impl Transaction,
-        cursor: Option<Bytes>,
-        limit: usize,
-    ) -> Result<Option<Bytes>>
-    where
-        R: 'static,
-    {
-        let epoch = transaction.epoch();
-        // Backwards, so that a record gets its list only once no other entry of its own is left.
-        let end = match cursor {
-            Some(cursor) => self.decode_progress(&cursor)?,
-            None => self.key(&CHANGES).into(),
-        };
-        let scan = Scan::of(KeyRange::new(self.key(&RECORDS), end));
-        let rows = transaction.scan(scan.reverse().limit(limit.max(1)).snapshot()).await?;
-        let (mut found, mut reached) = (BTreeMap::<_, Entries>::new(), BTreeSet::new());
-        for (key, _) in &rows {
-            if key.starts_with(&self.key(&INDEXES)) {
-                let (id, entry) = self.decode_entry(key)?;
-                found.entry(id).or_default().0.insert(entry.into());
-            } else if let (_, id, 0) = self.space.unpack::<(u16, RecordId, usize)>(key)? {
-                found.entry(id).or_default();
-                reached.insert(id);
-            }
-        }
-        let slots = try_join_all(found.keys().map(|&id| self.load(transaction, id))).await?;
-
-        let (mut strays, mut changes) = (Vec::new(), Vec::new());
-        for (slot, found) in slots.into_iter().zip(found.into_values()) {
-            let (listed, due) = (slot.stored.entries()?, Entries::of(slot.record.as_ref()));
-            let own = &listed.as_ref().unwrap_or(&due).0;
-            strays.extend(found.0.difference(own).map(|it| (slot.id, self.entry_key(slot.id, it))));
-            let has_versions =
-                slot.stored.index_versions() == IndexVersions::of(slot.record.as_ref());
-            if reached.contains(&slot.id) && (listed != Some(due) || !has_versions) {
-                changes.push(Replacement::reindexed(slot)?);
-            }
-        }
-        let read_version = transaction.read_version().await?;
-        transaction.exclusively(|transaction, claims| {
-            claims.check_epoch(epoch)?;
-            if self.is_destroyed(claims) {
-                return Ok(());
-            }
-            strays.iter().try_for_each(|&(id, _)| self.check_unclaimed(claims, id))?;
-            changes.iter().try_for_each(|change| self.check_unclaimed(claims, change.id))?;
-            for (id, key) in strays {
-                transaction.add_read_conflict_key(&self.part_key(id, 0));
-                transaction.clear(key);
-            }
-            self.write(transaction, claims, read_version, changes)
-        })?;
-        Ok(rows.last().map(|(last, _)| self.encode_progress(last)))
-    }
-
-    async fn replace(
+    pub(super) async fn replace(
         &self,
         transaction: &impl Transaction,
         epoch: Epoch,
@@ -209,10 +154,12 @@ impl<R: Record> RecordStore<R> {
         let unlisted = changes.iter_mut().filter(|change| !change.old.lists_its_entries());
         let unlisted = BTreeMap::from_iter(unlisted.map(|change| (change.id, &mut change.found)));
         self.find_entries(transaction, unlisted).await?;
-        let read_version = transaction.read_version().await?;
+        let (read_version, lookups) =
+            try_join(transaction.read_version(), self.look_up_values(transaction, &changes))
+                .await?;
         transaction.exclusively(|transaction, claims| {
             claims.check_epoch(epoch)?;
-            self.write(transaction, claims, read_version, changes)
+            self.write(transaction, claims, read_version, changes, &lookups)
         })
     }
 
@@ -244,63 +191,92 @@ impl<R: Record> RecordStore<R> {
         )))
     }
 
-    fn write(
+    pub(super) fn write(
         &self,
         transaction: &impl Transaction,
         claims: &mut Claims,
         read_version: Version,
-        changes: Vec<Replacement>,
+        mut changes: Vec<Replacement>,
+        lookups: &Lookups,
     ) -> Result<()> {
-        // Any `destroy` after a record's stamp would have removed it, and any after the read version conflicts.
-        let since = |it: &Replacement| {
-            it.old.change(it.id).map_or(read_version, |old| old.at.stamp.version)
-        };
-        let since = changes.iter().filter(|it| !it.old.is_covered()).map(since).min();
         if changes.is_empty() {
             return Ok(());
         }
-        let mut ids = BTreeSet::new();
-        for &Replacement { id, .. } in &changes {
-            self.check_unclaimed(claims, id)?;
-            ids.insert(id).then_some(()).ok_or_else(|| written_twice(id))?;
+        let (is_destroyed, mut ids) = (self.is_destroyed(claims), BTreeSet::new());
+        for change in &mut changes {
+            let id = change.id;
+            match own_write(claims, id, &self.part_key(id, 0))? {
+                Some(written) if written != change.old => return Err(overlapping(id)),
+                None if is_destroyed => (change.old, change.listed) = Default::default(),
+                _ => {}
+            }
+            ids.insert(id).then_some(()).ok_or_else(|| overlapping(id))?;
         }
+        self.take_values(transaction, claims, &changes, lookups)?;
         // Before the writes, or the client would search those for each key.
         ids.iter().for_each(|&id| transaction.add_read_conflict_key(&self.part_key(id, 0)));
         if changes.iter().any(|change| change.length.is_some()) {
             transaction.add_write_conflict_key(&self.own_writer_key(transaction));
         }
-        let (is_destroyed, mut growth) = (self.is_destroyed(claims), Usage::default());
-        let mut version_growth = BTreeMap::<_, i64>::new();
-        for mut change in changes {
-            if is_destroyed {
-                (change.old, change.listed) = Default::default();
-            }
-            let first_row = self.part_key(change.id, 0);
-            claims.insert(first_row);
+        for change in &changes {
+            claims.insert(self.part_key(change.id, 0));
             // Tells a query in this transaction which changes it no longer sees.
             claims.extend(change.old.change(change.id).map(|old| self.change_key(old.at)));
-            self.write_parts(transaction, &change, !is_destroyed);
-            self.move_index_entries(transaction, &change);
-            self.move_change(transaction, &change);
-            let [old, new] = [change.old.length(), change.length];
-            growth.records += i64::from(new.is_some()) - i64::from(old.is_some());
-            growth.bytes += new.unwrap_or(0) as i64 - old.unwrap_or(0) as i64;
-            growth.changes += 1;
-            let (old, new) = (change.old.index_versions(), change.versions);
-            old.difference(&new).for_each(|it| *version_growth.entry(it).or_default() -= 1);
-            new.difference(&old).for_each(|it| *version_growth.entry(it).or_default() += 1);
+            self.write_parts(transaction, claims, change, !is_destroyed);
+            self.move_index_entries(transaction, change);
+            if !change.is_renewal {
+                self.move_change(transaction, change);
+            }
         }
-        for (version, amount) in version_growth {
-            transaction.add_without_conflict(self.version_counter(version), amount);
-        }
+        // Any `destroy` after a record's stamp would have removed it, and any after the read version conflicts.
+        let since = |it: &Replacement| {
+            it.old.change(it.id).map_or(read_version, |old| old.at.stamp.version)
+        };
         if is_destroyed {
             // That may have marked only an enclosing store.
             self.mark_destroyed(transaction);
-        } else if let Some(since) = since {
+        } else if let Some(since) =
+            changes.iter().filter(|it| !it.old.is_covered()).map(since).min()
+        {
             transaction.lower_to(self.key(&SINCE), since.0);
         }
-        self.count(transaction, growth);
+        self.add_up(transaction, read_version, &changes);
         Ok(())
+    }
+
+    /// Changes each counter and each total once for all `changes`.
+    fn add_up(
+        &self,
+        transaction: &impl Transaction,
+        read_version: Version,
+        changes: &[Replacement],
+    ) {
+        let (mut usage, mut totals) = (Usage::default(), Growth::default());
+        let (mut versions, mut renewed) = (BTreeMap::<_, i64>::new(), BTreeSet::new());
+        let no_versions = IndexVersions::default();
+        for Replacement { old, length, listed, entries, is_renewal, .. } in changes {
+            usage.records += i64::from(length.is_some()) - i64::from(old.length().is_some());
+            usage.bytes += length.unwrap_or(0) as i64 - old.length().unwrap_or(0) as i64;
+            usage.changes += i64::from(!is_renewal);
+            let (old, new) =
+                (old.index_versions(), length.map_or(&no_versions, |_| &self.schema.versions));
+            old.difference(new).for_each(|it| *versions.entry(it).or_default() -= 1);
+            new.difference(&old).for_each(|it| *versions.entry(it).or_default() += 1);
+            totals.add(listed, -1);
+            totals.add(entries, 1);
+            if *is_renewal {
+                renewed
+                    .extend(listed.0.symmetric_difference(&entries.0).filter_map(|it| id_in(it)));
+            }
+        }
+        for (version, amount) in versions {
+            transaction.add_without_conflict(self.version_counter(version), amount);
+        }
+        self.total_rows(totals).for_each(|(key, amount)| transaction.add_to_total(key, amount));
+        renewed.into_iter().for_each(|index| self.note_renewal(transaction, index, read_version));
+        if usage.changes > 0 {
+            self.count(transaction, usage);
+        }
     }
 
     fn count(&self, transaction: &impl Transaction, growth: Usage) {
@@ -323,22 +299,34 @@ impl<R: Record> RecordStore<R> {
         (0..=prefix.len()).any(covers)
     }
 
-    fn check_unclaimed(&self, claims: &Claims, id: RecordId) -> Result<()> {
-        if claims.contains(&self.part_key(id, 0)) { Err(written_twice(id)) } else { Ok(()) }
-    }
-
-    fn write_parts(&self, transaction: &impl Transaction, change: &Replacement, is_covered: bool) {
-        let Replacement { id, old, length, record, list, .. } = change;
-        let mut body = Buf::chain(&record[..], &list[..]);
-        let lengths = length.map(|length| (length, list.len()));
-        let template =
-            Head::template(old.revision() + 1, lengths, is_covered, (&mut body).take(PART_BYTES));
-        transaction.set_versionstamped_value(self.part_key(*id, 0), template);
-        let count = 1 + body.remaining().div_ceil(PART_BYTES);
-        for number in 1..count {
-            let part = body.copy_to_bytes(body.remaining().min(PART_BYTES));
+    fn write_parts(
+        &self,
+        transaction: &impl Transaction,
+        claims: &mut Claims,
+        change: &Replacement,
+        is_covered: bool,
+    ) {
+        let Replacement { id, old, length, record, list, is_renewal, .. } = change;
+        let kept = old.change(*id).filter(|_| *is_renewal).map(|it| (it.at.stamp, it.revision));
+        let whole = Head::with_body(
+            kept.unwrap_or((Head::NO_STAMP, old.revision() + 1)),
+            length.map(|length| (length, list.len())),
+            is_covered,
+            Buf::chain(&record[..], &list[..]),
+        );
+        let (first, rest) = whole.split_at(whole.len().min(Head::BYTES + PART_BYTES));
+        let key = self.part_key(*id, 0);
+        match kept {
+            Some(_) => transaction.set(key.clone(), first.into()),
+            None => transaction.set_versionstamped_value(key.clone(), [first, &[0; 4]].concat()),
+        }
+        // A renewal leaves alone the parts before the list.
+        let unchanged = kept.map_or(0, |_| (record.len() / PART_BYTES).saturating_sub(1));
+        for (number, part) in (1..).zip(rest.chunks(PART_BYTES)).skip(unchanged) {
             transaction.set(self.part_key(*id, number), part.into());
         }
+        let count = 1 + rest.len().div_ceil(PART_BYTES);
+        claims.notes.insert(key, whole);
         // Engines clear a few single keys more cheaply than a range.
         for number in count..old.parts() {
             transaction.clear(self.part_key(*id, number));
@@ -348,10 +336,11 @@ impl<R: Record> RecordStore<R> {
     /// An entry that was only found is written again, since [`Self::reindex`] may be clearing it.
     fn move_index_entries(&self, transaction: &impl Transaction, change: &Replacement) {
         let Replacement { id, listed, found, entries, .. } = change;
-        for entry in listed.0.difference(&entries.0).chain(found.0.difference(&entries.0)) {
+        let stale = listed.0.difference(&entries.0).chain(found.0.difference(&entries.0));
+        for entry in stale.filter(|entry| !is_share(entry)) {
             transaction.clear(self.entry_key(*id, entry));
         }
-        for entry in entries.0.difference(&listed.0) {
+        for entry in entries.0.difference(&listed.0).filter(|entry| !is_share(entry)) {
             transaction.set(self.entry_key(*id, entry), Vec::new());
         }
     }
@@ -378,6 +367,6 @@ impl<R: Record> RecordStore<R> {
     }
 }
 
-fn written_twice(id: RecordId) -> Error {
-    Error::Refused(format!("a transaction can write record {id} only once"))
+pub(super) fn overlapping(id: RecordId) -> Error {
+    Error::Refused(format!("two writes of record {id} overlap in one transaction"))
 }

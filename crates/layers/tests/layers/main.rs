@@ -1,7 +1,9 @@
 //! The layers on the store in memory. The simulator runs the same cases on the real client.
 
+mod accounts;
 mod cases;
 mod interleavings;
+mod queries;
 
 use std::{sync::mpsc, thread, time::Duration};
 

@@ -331,6 +331,12 @@ impl Transaction for ForeignTransaction {
         self.add(key, amount);
     }
 
+    fn add_to_total(&self, key: Vec<u8>, amount: i128) {
+        let (amount, zero) = (amount.to_le_bytes(), [0; 16]);
+        call!(self.transaction_atomic_op(bytes key, bytes amount; api::MUTATION_ADD));
+        call!(self.transaction_atomic_op(bytes key, bytes zero; api::MUTATION_COMPARE_AND_CLEAR));
+    }
+
     fn lower_to(&self, key: Vec<u8>, number: u64) {
         let number = number.to_le_bytes();
         call!(self.transaction_atomic_op(bytes key, bytes number; api::MUTATION_MIN));

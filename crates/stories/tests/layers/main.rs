@@ -5,6 +5,8 @@ mod cases;
 mod devices;
 mod histories;
 mod jumble;
+mod models;
+mod parts;
 
 use std::{sync::mpsc, thread, time::Duration};
 
