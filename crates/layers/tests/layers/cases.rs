@@ -858,7 +858,8 @@ fn the_store_in_memory_refuses_what_the_client_does() {
         assert_eq!(refusal(tx.scan(backwards.clone())).await, ClientError::ReversedRange);
 
         texts.save(&tx, 1, &Text("b".into())).await.unwrap();
-        assert_eq!(refusal(texts.load(&tx, 1)).await, ClientError::Unreadable);
+        assert_eq!(refusal(tx.get(space().pack(&(1, 1, 0)))).await, ClientError::Unreadable);
+        assert_eq!(texts.load(&tx, 1).await.unwrap().record, Some(Text("b".into())));
         assert_eq!(refusal(texts.changes(&tx, None, 2)).await, ClientError::Unreadable);
         assert_eq!(texts.changes(&tx, None, 1).await.unwrap().len(), 1);
 

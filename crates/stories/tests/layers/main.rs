@@ -50,11 +50,15 @@ fn no_option_lets_a_stale_index_entry_be_committed() {
             let texts = Texts::with(&database, &["kept old"]).await;
             let (this, rival) = (begin(&database), begin(&database));
             texts.1.save(&this, 0, &first).await.unwrap();
-            texts.1.save(&this, 0, &second).await.unwrap_err();
+            texts.1.save(&this, 0, &second).await.unwrap();
             texts.1.save(&rival, 0, &second).await.unwrap();
             this.commit().await.unwrap();
             assert!(matches!(rival.commit().await, Err(Error::Conflict(_))));
             texts.audit().await.unwrap();
+            assert_eq!(
+                [texts.containing("first").await, texts.containing("second").await],
+                [vec![], vec![0]]
+            );
 
             let (this, rival) = (begin(&database), begin(&database));
             texts.1.save(&rival, 1, &second).await.unwrap();
