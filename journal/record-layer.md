@@ -1,5 +1,7 @@
 # The record layer's rows
 
+**As it stands:** a sync reads its proof that the store has lasted in the scan of its page. A build renews entries without a change in the log. Totals are shares that records list among their entries.
+
 ## A sync that reads nothing beside its page
 
 **The problem.** A device's cursor must not outlive a `destroy` of its store, or of [one that encloses it](bugs/enclosing-destroy-keeps-cursors.md), even [where the reader may not see that one's mark](bugs/unseen-destroy-keeps-cursors.md).
