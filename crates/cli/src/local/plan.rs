@@ -2,6 +2,10 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -97,8 +101,13 @@ impl Plan {
 
     /// Small nodes on a loopback address of their own, so that many clusters can run at once.
     pub fn for_test(program: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
-        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-        let host = Ipv4Addr::new(127, a, b, c);
+        // Forwarders listen under 127.254 and 127.255, with the same last two bytes, until this process ends.
+        // So those bytes do not repeat within it.
+        static NEXT: LazyLock<AtomicU32> =
+            LazyLock::new(|| rand::random_range(0..254 * 254).into());
+        let index = NEXT.fetch_add(1, Relaxed);
+        let [b, c] = [index / 254, index].map(|it| (it % 254) as u8 + 1);
+        let host = Ipv4Addr::new(127, rand::random_range(1..254), b, c);
         Self { host, base_port: 24500, memory_bytes: Some(256 << 20), ..Self::new(program, dir) }
     }
 
