@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ffi::c_long,
     panic::{self, AssertUnwindSafe},
     rc::Rc,
     sync::Once,
@@ -22,6 +23,7 @@ use crate::{
 
 /// Many times what the busiest sound run needs, so a run that gets here has a loop that spins.
 const POLLS_PER_MACHINE_MAX: u64 = 3_000_000;
+const PURGE_DELAY_MILLIS: c_long = 30_000;
 
 pub struct Report {
     pub seed: u64,
@@ -87,6 +89,8 @@ fn run_boxed(
     scenario: Scenario,
     story: Box<dyn FnOnce(Rc<Cluster>, History) -> Verdict>,
 ) -> Report {
+    // The next run needs as much memory again, and the kernel would have to clear it.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MILLIS);
     let rng = SimRng::new(!seed);
     let (executor, history) = (Executor::new(rng.fork()), History::default());
     probes::start();
