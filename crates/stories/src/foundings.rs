@@ -14,23 +14,23 @@ use ledgerline_sim::{
     world::DiskImage,
 };
 
-use crate::chosen_seed;
+use crate::{chosen_seed, play_in_parallel};
 
 pub const STORY_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub fn on_seeds(
     count: u64,
     scenario: Scenario,
-    plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static,
+    plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + Sync + 'static,
 ) {
-    for seed in chosen_seed().map_or(0..count, |seed| seed..seed + 1) {
+    play_in_parallel(chosen_seed().map_or(0..count, |seed| seed..seed + 1), |seed| {
         let report = run(seed, scenario.clone(), async move |cluster, history| {
             let story = Story::found(cluster.clone(), history).await?;
             story.heal().await?;
             story.within(STORY_TIMEOUT, "get through the story", plot(&cluster, &story)).await
         });
         assert_eq!(report.violation, None, "seed {seed}");
-    }
+    });
 }
 
 pub fn cluster_state(database: &Database) -> Arc<ClusterState> {

@@ -5,7 +5,6 @@
 use std::{
     env,
     num::NonZero,
-    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::LazyLock,
     thread,
@@ -45,17 +44,19 @@ impl Drop for Permit {
 }
 
 /// Calls `play` for each seed, and fails as the first one does.
-pub fn play_in_parallel(seeds: Range<u64>, play: impl Fn(u64) + Sync) {
+pub fn play_in_parallel(seeds: impl IntoIterator<Item = u64>, play: impl Fn(u64) + Sync) {
+    let seeds = Vec::from_iter(seeds).into_iter();
+    let threads = seeds.len().min(*THREADS);
     let waiting = Mutex::new(seeds);
     let next = || waiting.lock().next();
     let work = || {
         let _permit = Permit::wait();
         let outcome = catch_unwind(AssertUnwindSafe(|| std::iter::from_fn(next).for_each(&play)));
-        outcome.inspect_err(|_| *waiting.lock() = 0..0)
+        outcome.inspect_err(|_| *waiting.lock() = Default::default())
     };
     thread::scope(|scope| {
         let spawn = |_| thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
-        for thread in Vec::from_iter((0..*THREADS).map(spawn)) {
+        for thread in Vec::from_iter((0..threads).map(spawn)) {
             let outcome = thread.expect("a thread can be started").join().flatten();
             outcome.unwrap_or_else(|panic| resume_unwind(panic));
         }

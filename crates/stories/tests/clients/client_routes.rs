@@ -366,9 +366,9 @@ fn links_that_trickle_stop_neither_small_commits_nor_large_ones() {
 /// Only some seeds failed, and any change draws them anew.
 #[test]
 fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
-    for seed in (0..200).map(|it| seed() * 200 + it) {
+    play_in_parallel(seed() * 200..(seed() + 1) * 200, |seed| {
         serve_a_large_commit_on(seed, Scenario::calm(5), 1, false);
-    }
+    });
 }
 
 /// Only some seeds failed, and any change draws them anew.

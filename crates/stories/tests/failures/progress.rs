@@ -107,7 +107,7 @@ fn five_machines_survive_two_down_at_a_time_however_long_the_first_was_away() {
 /// It takes luck that the heartbeats' connections are reset, and not those of the probes.
 #[test]
 fn a_controller_that_two_machines_cannot_dial_resigns_if_a_third_has_a_hung_disk() {
-    for seed in (0..60).map(|it| seed() * 60 + it) {
+    ledgerline_stories::play_in_parallel((0..60).map(|it| seed() * 60 + it), |seed| {
         stage_on(seed, Scenario::calm(5), async |cluster, story| {
             let bad = controller(cluster, story);
             let others =
@@ -120,5 +120,5 @@ fn a_controller_that_two_machines_cannot_dial_resigns_if_a_third_has_a_hung_disk
             cluster.network.reset_connections(bad.id, 0.4);
             story.demand_progress(cluster.sleep(12 * SECOND)).await.unwrap();
         });
-    }
+    });
 }

@@ -31,7 +31,10 @@ use super::supersession::enrol;
 /// Unless `STORY_SEED` names one.
 const SEEDS: u64 = 40;
 
-fn on_every_seed(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
+fn on_every_seed(
+    scenario: Scenario,
+    plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + Sync + 'static,
+) {
     on_seeds(SEEDS, scenario, plot);
 }
 

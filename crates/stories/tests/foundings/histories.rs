@@ -97,12 +97,15 @@ fn image(machine: &Machine) -> DiskImage {
 #[test]
 fn a_backup_and_a_feed_never_splice_a_dropped_history_to_the_new_one() {
     // In the last two, the dropped history's versions are higher than the forced recovery's.
-    for seed in (0..30).map(|index| 30 * seed() + index).chain([536, 785]) {
-        let report = run(seed, Scenario::calm(3), async |cluster, _| {
-            dropped_history::tell(&cluster.executor, cluster.rng.fork()).await
-        });
-        assert_eq!(report.violation, None, "seed {seed}");
-    }
+    ledgerline_stories::play_in_parallel(
+        (0..30).map(|index| 30 * seed() + index).chain([536, 785]),
+        |seed| {
+            let report = run(seed, Scenario::calm(3), async |cluster, _| {
+                dropped_history::tell(&cluster.executor, cluster.rng.fork()).await
+            });
+            assert_eq!(report.violation, None, "seed {seed}");
+        },
+    );
 }
 
 #[test]

@@ -34,7 +34,7 @@ use super::foundings::{application, get, set};
 
 type Machines = Vec<Rc<Machine>>;
 
-fn play(plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
+fn play(plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + Sync + 'static) {
     on_seeds(8, Scenario::calm(5), plot);
 }
 
