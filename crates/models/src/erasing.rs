@@ -244,6 +244,7 @@ impl Erasing {
             ranges: vec![KeyRange::ALL],
             served: vec![KeyRange::ALL],
             sound: Vec::from_iter((answer != Answer::Unsound).then_some(KeyRange::ALL)),
+            versions: Vec::new(),
         };
         let (lacking, lacking_in_quarantine) = Default::default();
         let inventory =

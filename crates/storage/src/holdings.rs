@@ -82,16 +82,20 @@ fn served(server: &Server, within: &KeyRange) -> Option<StoreHoldings> {
         ranges,
         served: list(&served),
         sound: list(&sound),
+        versions: Vec::new(),
     })
 }
 
 fn unserved(state: StoreState, manifest: &Manifest, within: &KeyRange) -> StoreHoldings {
+    let held = manifest.held.around(within);
+    let version = |at: Version| (at != Store::SEALED).then(|| at.max(manifest.position.version));
     StoreHoldings {
         state,
         durable: manifest.position,
-        ranges: list(&manifest.held.around(within)),
+        ranges: list(&held),
         served: Vec::new(),
         sound: Vec::new(),
+        versions: held.entries().iter().map(|(range, at)| (range.clone(), version(*at))).collect(),
     }
 }
 

@@ -135,8 +135,9 @@ impl Salvage {
                     Vec::from_iter(left_to.iter().map(|it| format!("{} {}", it.node, it.name)));
                 ensure!(
                     later.is_empty(),
-                    "some rows were not loaded, since their keys were written off again with newer \
-                     values, in {}: load or discard that, and repeat this command",
+                    "some rows were not loaded, since their keys were written off more than once, and \
+                     may have newer values in {}: load that, and repeat this command. If its load names \
+                     this store in turn, compare them with `ledgerline salvage print`, and discard the older",
                     later.join(" and ")
                 );
                 Ok(())

@@ -250,6 +250,9 @@ pub struct StoreHoldings {
     pub served: Vec<KeyRange>,
     /// The ranges that are on disk in the live store, and that the node is assigned and so will keep.
     pub sound: Vec<KeyRange>,
+    /// Of a store that serves nothing: the version of the rows in each part of `ranges`. `None` where a
+    /// write-off has sealed them, and the store has gone on without them.
+    pub versions: Vec<(KeyRange, Option<Version>)>,
 }
 
 impl StoreHoldings {

@@ -271,6 +271,81 @@ fn after_two_write_offs_the_older_store_does_not_hide_the_values_of_the_newer() 
     });
 }
 
+async fn first_set_aside(story: &Story, keeper: &Machine) -> SetAsideStore {
+    let rpc = story.operator.database.rpc().separate();
+    SetAsideStore::list(&rpc, &keeper.nodes[0].address).await.unwrap().remove(0).0
+}
+
+async fn declare_destroyed_lost(cluster: &Rc<Cluster>, story: &Story) {
+    for absent in cluster.destroyed_machines() {
+        declare_lost(cluster, story, &absent).await;
+    }
+    cluster.sleep(SECOND).await;
+}
+
+/// A hold lets both stores follow the logs past both write-offs, so their positions say nothing of their rows.
+#[test]
+fn a_store_of_a_later_write_off_is_not_read_in_place_of_one_that_has_followed_the_logs_past_it() {
+    with_owners_and_spares(async |cluster, story, _, _| {
+        let (database, mut keepers) = (&story.operator.database, Vec::new());
+        let saved = database.run(|tx| tx.read_version()).await.unwrap();
+        database.hold_changes("reader", saved).await.unwrap();
+        for value in ["old", "new"] {
+            set(story, "later", value).await;
+            set(story, value, "its own").await;
+            cluster.sleep(15 * SECOND).await;
+            let keeper = machine_at(cluster, &users_shard(story).await.owners[0].address);
+            cluster.cut_power(&keeper);
+            lose_all_but(cluster, story, &keeper).await;
+            (0..3).for_each(|_| _ = cluster.add_machine(&[NodeClass::Storage]));
+            cluster.sleep(5 * SECOND).await;
+            write_off(cluster, story).await;
+            keepers.push(keeper);
+        }
+        cluster.sleep(15 * SECOND).await;
+        for keeper in &keepers {
+            cluster.restore_power(keeper);
+            cluster.sleep(TIME_LIMIT).await;
+        }
+        declare_destroyed_lost(cluster, story).await;
+        let older = first_set_aside(story, &keepers[0]).await;
+        let newer = first_set_aside(story, &keepers[1]).await;
+        let loaded = older.load(database, KeyRange::USER).await.unwrap();
+        assert_eq!(get(story, "kept").await, Some("yes".into()), "the last copy was not loaded");
+        assert_eq!(get(story, "new").await, None, "a row of another store was loaded");
+        assert_eq!(get(story, "later").await, None, "an overwritten value was loaded");
+        assert_eq!(loaded.left_to, [newer.clone()].into());
+        older.discard(&database.rpc().separate()).await.unwrap();
+        cluster.sleep(SECOND).await;
+        assert_eq!(newer.load(database, KeyRange::USER).await.unwrap().left_to, [].into());
+        assert_eq!(get(story, "later").await, Some("new".into()));
+    });
+}
+
+/// A shard's new owner can set aside the range that it started empty. Its store then looks like the newer one here.
+#[test]
+fn a_store_without_rows_is_not_read_in_place_of_an_older_one() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let database = &story.operator.database;
+        let older = owners[0].nodes[0].drive.borrow().image();
+        ledgerline_stories::tenants::write(database, |tx| tx.clear("kept")).await.unwrap();
+        cluster.sleep(30 * SECOND).await;
+        owners[..2].iter().for_each(|owner| cluster.cut_power(owner));
+        owners[0].nodes[0].drive.borrow_mut().restore(&older);
+        cluster.destroy(&owners[2]);
+        cluster.sleep(5 * SECOND).await;
+        write_off(cluster, story).await;
+        cluster.sleep(90 * SECOND).await;
+        owners[..2].iter().for_each(|owner| cluster.restore_power(owner));
+        cluster.sleep(TIME_LIMIT).await;
+        declare_destroyed_lost(cluster, story).await;
+        let empty = first_set_aside(story, &owners[1]).await;
+        assert_eq!(empty.load(database, KeyRange::USER).await, Ok(Loaded::default()));
+        let loaded = first_set_aside(story, &owners[0]).await.load(database, KeyRange::USER).await;
+        assert_eq!(loaded.unwrap().written, 1, "the last copy was not loaded");
+    });
+}
+
 /// The map goes on naming the owners of a shard that has not been written off.
 #[test]
 fn a_load_does_not_wait_for_a_machine_that_has_been_declared_lost() {

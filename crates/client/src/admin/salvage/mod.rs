@@ -41,7 +41,7 @@ pub struct Loaded {
     pub differing: usize,
     /// The newer stores that were read in its place, for some keys.
     pub newer_stores: Vec<SetAsideStore>,
-    /// The stores of later write-offs that have other values for keys that have none now. Those keys were left
+    /// The stores that may be of later write-offs, and have other values for keys that have none now. Those keys were left
     /// out, since an older value would keep theirs from being loaded.
     pub left_to: BTreeSet<SetAsideStore>,
 }
@@ -130,6 +130,15 @@ impl SetAsideStore {
             .map_err(AdminError::Rejected)
     }
 
+    /// For an error of this store in the load of another.
+    fn blame(&self, error: &AdminError) -> AdminError {
+        AdminError::Rejected(format!(
+            "{error}. That was with the newer store {} {}. If it is damaged, load what it \
+             can give, and discard it",
+            self.node, self.name
+        ))
+    }
+
     fn pages(
         &self,
         rpc: &Rpc,
@@ -211,11 +220,7 @@ impl Load {
     ) -> impl Stream<Item = Result<Vec<(Key, Value)>, AdminError>> {
         store.written_off_rows(rpc, range).map_err(move |error| match *store == self.named {
             true => error,
-            false => AdminError::Rejected(format!(
-                "{error}. That was with the newer store {} {}. If it is damaged, load what it \
-                 can give, and discard it",
-                store.node, store.name
-            )),
+            false => store.blame(&error),
         })
     }
 }

@@ -1,10 +1,15 @@
 //! Which of the stores that are set aside has the last state of each key. A shard's owners may have
 //! stopped at different times.
+//!
+//! A newer store is read in place of the named one only if it is certain to have grown out of the same rows.
+//! One that was started empty in between would hide them all. Where that is in doubt, the named store is read,
+//! and the other only keeps out the values that it may have overwritten.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeSet, future::ready, pin::pin};
 
+use futures::TryStreamExt;
 use ledgerline_protocol::{
-    Key, KeyRange,
+    Key, KeyRange, Version,
     messages::{control::GetStatus, storage::StoreHoldings},
     shard_map::WrittenOff,
     status::{Role, health::set_aside},
@@ -21,8 +26,44 @@ pub(super) struct Part {
     pub range: KeyRange,
     /// The newest store that was written off with the named one.
     pub store: SetAsideStore,
-    /// The newest store of each later write-off.
+    /// The stores that may be newer still, oldest first.
     pub later: Vec<SetAsideStore>,
+}
+
+/// What is known of a store's row of one key.
+#[derive(Clone, Copy)]
+struct Age {
+    /// Its version is one of these, or between them.
+    earliest: Version,
+    latest: Version,
+    /// How many write-offs of the key came before it, if that is certain.
+    write_offs: Option<usize>,
+}
+
+impl Age {
+    /// `None` if the store lacks `key`. `write_offs` has the versions of those of that key, in order.
+    fn of(holds: &StoreHoldings, key: &Key, write_offs: &[Version]) -> Option<Self> {
+        let at = holds.versions.partition_point(|(range, _)| range.end <= *key);
+        let (_, version) = holds.versions.get(at).filter(|(range, _)| range.contains(key))?;
+        let up_to = |version| write_offs.partition_point(|it| *it <= version);
+        Some(match *version {
+            Some(it) => Self { earliest: it, latest: it, write_offs: Some(up_to(it)) },
+            // The first write-off that the store met has sealed the row, and no store records which that was.
+            None => Self {
+                earliest: write_offs.first()?.minus(1),
+                latest: write_offs[up_to(holds.durable.version).saturating_sub(1)].minus(1),
+                write_offs: (write_offs.len() == 1).then_some(0),
+            },
+        })
+    }
+
+    fn may_follow(self, other: Self) -> bool {
+        self.latest > other.earliest
+    }
+
+    fn continues(self, other: Self) -> bool {
+        self.may_follow(other) && self.write_offs.is_some() && self.write_offs == other.write_offs
+    }
 }
 
 /// Divides what `named` has of `range` into parts, in order.
@@ -36,34 +77,38 @@ pub(super) async fn instead_of(
         return Err(AdminError::Rejected(format!("no store named {:?} is set aside", named.name)));
     };
     let write_offs = write_offs(database).await?;
-    // A store that has applied a write-off has lost the rows from before that.
-    let write_offs_applied = |holds: &StoreHoldings, key: &Key| {
-        let applied = write_offs.iter().filter(|it| it.version <= holds.durable.version);
-        applied.filter(|it| it.range.contains(key)).count()
-    };
-    let mut newer =
-        Vec::from_iter(stores.iter().filter(|it| it.1.durable.version > own.durable.version));
-    newer.sort_by_key(|(_, holds)| holds.durable.version);
-    let ranges = stores.iter().flat_map(|(_, holds)| &holds.ranges);
-    let ranges = ranges.chain(write_offs.iter().map(|it| &it.range)).chain([range]);
+    let ranges = stores.iter().flat_map(|(_, holds)| &holds.versions).map(|(range, _)| range);
+    let ranges = ranges.chain(write_offs.iter().map(|it| &it.range));
     let cuts = BTreeSet::from_iter(ranges.flat_map(|it| [&it.begin, &it.end]));
     let mut parts = Vec::new();
     for (&begin, &end) in cuts.iter().zip(cuts.iter().skip(1)) {
-        if range.contains(begin) && has(own, begin) {
-            let mut newest = BTreeMap::from([(write_offs_applied(own, begin), named)]);
-            for (store, holds) in newer.iter().filter(|(_, holds)| has(holds, begin)) {
-                newest.insert(write_offs_applied(holds, begin), store);
+        let whole = KeyRange::new(begin.clone(), end.clone());
+        let versions = write_offs.iter().filter(|it| it.range.contains(begin)).map(|it| it.version);
+        let versions = Vec::from_iter(versions);
+        let age_of = |holds| Age::of(holds, begin, &versions);
+        let Some((range, own)) = whole.intersection(range).zip(age_of(own)) else { continue };
+        let others = stores.iter().filter(|(store, _)| store != named && !versions.is_empty());
+        let mut others =
+            Vec::from_iter(others.filter_map(|(it, holds)| Some((it, age_of(holds)?))));
+        others.sort_by_key(|(_, age)| age.latest);
+        let mut newest = (named, own);
+        for &(store, age) in others.iter().rev().filter(|(_, age)| age.continues(own)) {
+            if has_rows(store, database.rpc(), whole.clone()).await? {
+                newest = (store, age);
+                break;
             }
-            let (range, mut stores) =
-                (KeyRange::new(begin.clone(), end.clone()), newest.into_values().cloned());
-            parts.extend(stores.next().map(|store| Part { range, store, later: stores.collect() }));
         }
+        let later = others.iter().filter(|(_, age)| age.may_follow(newest.1));
+        let later = later.map(|(store, _)| (*store).clone()).collect();
+        parts.push(Part { range, store: newest.0.clone(), later });
     }
     Ok(parts)
 }
 
-fn has(StoreHoldings { ranges, .. }: &StoreHoldings, key: &Key) -> bool {
-    ranges.get(ranges.partition_point(|it| it.end <= *key)).is_some_and(|it| it.contains(key))
+/// A new owner's range dates from the version before its write-off, as the last copy may. It differs in being empty.
+async fn has_rows(store: &SetAsideStore, rpc: &Rpc, range: KeyRange) -> Result<bool, AdminError> {
+    let pages = store.written_off_rows(rpc, range).try_filter(|page| ready(!page.is_empty()));
+    Ok(pin!(pages).try_next().await.map_err(|error| store.blame(&error))?.is_some())
 }
 
 /// The stores that are set aside. Fails if one may be out of reach.
