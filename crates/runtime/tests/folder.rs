@@ -99,18 +99,20 @@ fn a_file_that_is_moved_away_and_back_has_every_write() {
     on_each_disk(async |folder, volume, _| {
         let path = |name: &str| volume.root().join(name);
         let file = folder.create("file").await.unwrap();
-        std::fs::rename(path("file"), path("aside")).unwrap();
+        std::fs::create_dir(path("away")).unwrap();
+        std::fs::rename(path("file"), path("away/file")).unwrap();
         folder.put_back_files("sentinel").await.unwrap();
         file.write(0, "one".into()).await.unwrap();
-        std::fs::rename(path("aside"), path("file")).unwrap();
+        std::fs::rename(path("away/file"), path("file")).unwrap();
         assert_eq!(std::fs::read(path("file")).unwrap(), b"one");
 
-        // Two names of one file do not rename each other, so `aside` is still there.
+        // Two names of one file do not rename each other, so it can come back once more, after it has been reused.
         folder.rename("file", "reused").await.unwrap();
         file.write(0, "two".into()).await.unwrap();
+        std::fs::rename(path("away/file"), path("file")).unwrap();
+        assert_eq!(folder.list().await.unwrap(), ["file", "reused"]);
+        folder.remove("file").await.unwrap();
         assert_eq!(std::fs::read(path("reused")).unwrap(), b"two");
-        assert_eq!(std::fs::read(path("aside")).unwrap(), b"one");
-        assert_eq!(folder.list().await.unwrap(), ["aside", "reused"]);
     });
 }
 
