@@ -495,10 +495,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [swap-waits-behind-payloads](swap-waits-behind-payloads.md) | With narrow links from the controller's node and a dead coordinator, commits stopped for 11 to 18 s | open |
 | [failover-refuses-import](failover-refuses-import.md) | After a failover to a site whose upgrade is not finalized, `import` is refused until the lost site is detached | fixed |
-| [linked-segment-needs-room](linked-segment-needs-room.md) | With under 64 MiB free, a log whose segments have second hard links cannot reuse them, and writes stop | open |
-| [symlinked-log-is-ignored](symlinked-log-is-ignored.md) | A log's file that is replaced by a symbolic link passes `check`, and the next start does not find it | open |
-| [renamed-back-log-stops-start](renamed-back-log-stops-start.md) | A log's file that is renamed within its folder, and back, under a running node keeps that node from starting | open |
-| [deleted-files-lost-on-stop](deleted-files-lost-on-stop.md) | Files that are deleted under a running node are lost if it stops within three seconds, or if its whole folder is emptied | open |
+| [linked-segment-needs-room](linked-segment-needs-room.md) | With under 64 MiB free, a log whose segments had second hard links could not reuse them, and writes stopped | fixed |
+| [symlinked-log-is-ignored](symlinked-log-is-ignored.md) | A log's file that was replaced by a symbolic link passed `check`, and the next start did not find it | fixed |
+| [renamed-back-log-stops-start](renamed-back-log-stops-start.md) | A log's file that was renamed within its folder, and back, under a running node kept that node from starting | fixed |
+| [deleted-files-lost-on-stop](deleted-files-lost-on-stop.md) | Files that are deleted under a running node are lost if it crashes within three seconds, or if its whole folder is emptied | partly fixed |
 | [backlog-blames-log](backlog-blames-log.md) | When the load filled the links of several proxies, a sound log could be blamed, which cost a recovery | fixed |
 | [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | partly fixed |
 | [rebuilt-primary-fails-waiting-clients](rebuilt-primary-fails-waiting-clients.md) | Another cluster at a lost primary's addresses failed the clients that waited for the failover | fixed |

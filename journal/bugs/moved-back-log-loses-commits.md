@@ -7,12 +7,12 @@
 **Cause.** The node put a copy back and wrote to that. The second `mv` replaced the copy with the stale file, and the node left that in place.
 
 **Fix.** A file that still has a name on the same file system is linked back, so it stays one file. A file that has taken an open one's name is renamed to `displaced-*`, and the node's own is put back.
-A file with two links is copied before the log reuses it under a new name, or a late `mv` could make one file pass for two segments.
+A file with two links was also copied before the log reused it, which [was needless](linked-segment-needs-room.md).
 
 The same test found two more faults. A copy that a crash had left unfinished stayed for good, with users' values: it is now deleted at the start. A file for which there was no room kept smaller ones from being put back: each is now tried.
 
-**Cost.** `displaced-*` stays until somebody deletes it. Reusing a segment that has another link takes a copy.
+**Cost.** `displaced-*` stays until somebody deletes it.
 
-**Left.** A crash or a quick stop within three seconds of a deletion or a replacement finds the folder as the person left it.
+**Left.** A crash within three seconds of a deletion or a replacement finds the folder as the person left it.
 
 **Tests.** `a_file_that_is_moved_away_and_back_has_every_write` and the three after it failed before.

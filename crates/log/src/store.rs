@@ -105,7 +105,8 @@ impl Store {
         let mut store = Self {
             purge_interval: settings.purge_after.min(PURGE_INTERVAL_MAX),
             purged_at: runtime.now(),
-            // The time of the last purge is not stored, so each start is one.
+            // The time of the last purge is not stored, so each start is one. Nor may a segment that is found here
+            // be reused: it may be an old link to the file of a later one.
             last_stale_sequence: last_sequence,
             runtime,
             disk: disk.clone(),

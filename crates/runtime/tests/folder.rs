@@ -117,6 +117,47 @@ fn a_file_that_is_moved_away_and_back_has_every_write() {
 }
 
 #[test]
+fn a_file_that_is_renamed_within_its_folder_is_left_with_its_own_name_only() {
+    on_each_disk(async |folder, volume, _| {
+        let path = |name: &str| volume.root().join(name);
+        let file = folder.create("file").await.unwrap();
+        std::fs::rename(path("file"), path("file.bak")).unwrap();
+        folder.put_back_files("sentinel").await.unwrap();
+        file.write(0, "one".into()).await.unwrap();
+        assert_eq!(folder.list().await.unwrap(), ["file"]);
+        assert_eq!(std::fs::read(path("file")).unwrap(), b"one");
+    });
+}
+
+#[test]
+fn a_file_that_is_replaced_by_a_symbolic_link_to_it_is_listed() {
+    on_each_disk(async |folder, volume, _| {
+        let path = |name: &str| volume.root().join(name);
+        let file = folder.create("file").await.unwrap();
+        std::fs::create_dir(path("away")).unwrap();
+        std::fs::rename(path("file"), path("away/file")).unwrap();
+        std::os::unix::fs::symlink(path("away/file"), path("file")).unwrap();
+        std::os::unix::fs::symlink(path("away"), path("folder")).unwrap();
+        folder.put_back_files("sentinel").await.unwrap();
+        file.write(0, "one".into()).await.unwrap();
+        drop(file);
+        assert_eq!(folder.list().await.unwrap(), ["file"]);
+        assert_eq!(folder.open("file").await.unwrap().read(0, 9).await.unwrap(), "one");
+    });
+}
+
+#[test]
+fn a_file_with_a_second_link_is_renamed_without_room_for_a_copy() {
+    on_each_disk(async |folder, volume, _| {
+        let path = |name: &str| volume.root().join(name);
+        let _open = folder.create("spare").await.unwrap();
+        std::fs::File::create(path("spare")).unwrap().set_len(folder.free_bytes()).unwrap();
+        std::fs::hard_link(path("spare"), path("link")).unwrap();
+        folder.rename("spare", "reused").await.unwrap();
+    });
+}
+
+#[test]
 fn a_file_that_takes_the_name_of_an_open_one_is_set_aside() {
     on_each_disk(async |folder, volume, _| {
         let path = |name: &str| volume.root().join(name);

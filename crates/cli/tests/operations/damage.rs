@@ -9,7 +9,7 @@ use std::{
 
 use ledgerline_client::Scan;
 use ledgerline_engine::{Custody, Header, NativeEngine};
-use ledgerline_protocol::status::Status;
+use ledgerline_protocol::status::{Role, Status};
 use rustix::process::Signal;
 
 use crate::{Fixture, eventually, increment};
@@ -234,6 +234,28 @@ async fn logs_and_registers_that_are_deleted_under_running_nodes_are_put_back() 
     fixture.cluster.restart_all().await.unwrap();
     let rows = fixture.shell("get before; get between; get after").await.output();
     assert_eq!(rows.matches("yes").count(), 3, "{rows}");
+}
+
+#[tokio::test]
+async fn logs_that_are_deleted_just_before_a_clean_stop_are_put_back() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 6).await;
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    increment(fixture.cluster.database()).await;
+    let log = status.nodes.iter().find(|node| node.roles.contains(&Role::Log)).unwrap();
+    let node = (0..6).find(|it| fixture.cluster.plan().address(*it) == log.info.process.address);
+    let folder = fixture.cluster.plan().data_dir(node.unwrap());
+    // The next test of the disk would put them back too, so this begins just after one.
+    let tested = || fs::metadata(folder.join("disk-test")).and_then(|it| it.modified()).ok();
+    let before = tested();
+    eventually(async {
+        while tested() == before {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert!(files_of_kind(&folder, "log-").iter().flat_map(fs::remove_file).count() > 0);
+    assert!(eventually(fixture.cluster.node(node.unwrap()).stop()).await.success());
+    assert!(!files_of_kind(&folder, "log-").is_empty(), "the log is gone");
 }
 
 /// After each `check` that passes, a copy of the store must open as the node's own, and have every row.

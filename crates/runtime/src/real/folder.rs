@@ -3,7 +3,8 @@
 //!
 //! The folder knows its open files by name. A person who deletes one has not yet destroyed it, since its
 //! descriptor still reads it. To stop the node would, so the file is copied back under its name.
-//! One that was moved within the disk is linked back instead, so that there is no stale copy to return later.
+//! One that still has a name on the disk is not copied, so that there is no stale copy to return later: it is renamed
+//! back if that name is in this folder, and linked back if not.
 
 use std::{
     collections::BTreeMap,
@@ -39,8 +40,6 @@ struct Locked {
     volume: Option<u64>,
     /// Shared by the jobs that change names. One that puts a file back has it alone.
     naming: RwLock<()>,
-    /// Held by whoever uses the name [`DRAFT`].
-    drafting: Mutex<()>,
     open_files: Mutex<BTreeMap<PathBuf, Weak<OpenFile>>>,
 }
 
@@ -77,7 +76,7 @@ impl Locked {
                 return Ok(FolderState::Erased);
             }
             if let Some(file) = self.open_file_at(path).filter(|_| self.has_lost(path)) {
-                match self.link_back(&file, path).or_else(|_| self.copy_back(&file, path)) {
+                match self.put_back(&file, path) {
                     Ok(()) => {
                         tracing::warn!(path = %path.display(), "put back a file that was deleted, moved or replaced while in use");
                     }
@@ -89,6 +88,14 @@ impl Locked {
             }
         }
         outcome
+    }
+
+    fn put_back(&self, file: &OpenFile, path: &Path) -> io::Result<()> {
+        let mut names = fs::read_dir(&self.path)?.flatten().map(|entry| entry.path());
+        match names.find(|name| !name.is_symlink() && file.is_at(name).unwrap_or(false)) {
+            Some(renamed) => self.publish(&renamed, file, path),
+            None => self.link_back(file, path).or_else(|_| self.copy_back(file, path)),
+        }
     }
 
     fn link_back(&self, file: &OpenFile, path: &Path) -> io::Result<()> {
@@ -103,7 +110,7 @@ impl Locked {
     }
 
     fn with_draft(&self, job: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
-        let (_alone, draft) = (self.drafting.lock(), self.path.join(DRAFT));
+        let draft = self.path.join(DRAFT);
         let outcome = job(&draft);
         _ = fs::remove_file(&draft);
         outcome
@@ -143,8 +150,8 @@ impl Folder {
         // A predecessor that was killed may have left names that a power cut would take back.
         handle.sync_all()?;
         let volume = volume_of(&handle);
-        let (naming, drafting, open_files) = Default::default();
-        Ok(Self(Arc::new(Locked { path, handle, volume, naming, drafting, open_files })))
+        let (naming, open_files) = Default::default();
+        Ok(Self(Arc::new(Locked { path, handle, volume, naming, open_files })))
     }
 
     /// Runs `change` on the folder's entries, and makes it durable.
@@ -195,7 +202,8 @@ impl Disk for Folder {
             let mut names = Vec::new();
             for entry in fs::read_dir(path)? {
                 let entry = entry?;
-                if entry.file_type()?.is_file() {
+                let kind = entry.file_type()?;
+                if kind.is_file() || kind.is_symlink() && !entry.path().is_dir() {
                     names.extend(entry.file_name().into_string());
                 }
             }
@@ -226,12 +234,6 @@ impl Disk for Folder {
     fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>> {
         let (from, to) = (self.0.path.join(from), self.0.path.join(to));
         self.change(move |folder| {
-            // Its other link could be moved back later under the old name, and one file would pass for two.
-            if let Some(file) = folder.open_file_at(&from)
-                && file.metadata()?.nlink() > 1
-            {
-                folder.copy_back(&file, &from)?;
-            }
             fs::rename(&from, &to)?;
             let mut open_files = folder.open_files.lock();
             let moved = open_files.remove(&from);

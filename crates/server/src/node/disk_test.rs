@@ -69,6 +69,15 @@ impl DiskTester {
     }
 }
 
+/// Call this before the node closes its files, since a deleted one then goes for good.
+pub(super) async fn put_back_files(disks: &[Arc<dyn Disk>]) {
+    for disk in disks {
+        if let Err(error) = disk.put_back_files(FILE_NAME).await {
+            tracing::error!(%error, "the next start will not find all of this node's files");
+        }
+    }
+}
+
 fn median(mut times: [Duration; 3]) -> Duration {
     times.sort();
     times[1]

@@ -185,7 +185,10 @@ pub async fn run(
             runtime.sleep(LEAVE_LINGER).await;
             Exit::Restart
         };
-        race(failed, race(moved, node.run_until_left().map(|()| Exit::Left)).map(Ok)).await
+        let exit = race(failed, race(moved, node.run_until_left().map(|()| Exit::Left)).map(Ok));
+        let exit = exit.await?;
+        disk_test::put_back_files(&node.disks).await;
+        Ok(exit)
     })
     .await
 }
