@@ -77,18 +77,24 @@ impl Exclude {
             return Ok(());
         }
         say!("Waiting for roles and data to move. They go on moving if you press Ctrl-C.")?;
-        wait_until_drained(&cluster, &machines).await?;
+        let mut status = wait_until_drained(&cluster, &machines).await?;
+        // The operator may have changed the file meanwhile.
+        let cluster = Cluster { file: self.cluster.load()?.0, ..cluster };
+        if let Some(step) = super::status::seeds::withhold_last(&cluster, &mut status).await {
+            let is_safe = machines.iter().all(|it| status.safe_to_remove.contains(it));
+            ensure!(is_safe, "drained, but not yet safe to remove. {step}");
+        }
         say!("It is safe to remove {}.", list(&machines))?;
         Ok(())
     }
 }
 
-async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<()> {
+async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<Status> {
     let mut progress = Progress::default();
     loop {
         match cluster.status().await {
             Ok(status) if machines.iter().all(|m| status.safe_to_remove.contains(m)) => {
-                return Ok(());
+                return Ok(status);
             }
             Ok(status) => {
                 let excluded = machines.iter().all(|m| status.configuration.excluded.contains(m));

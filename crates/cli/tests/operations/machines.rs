@@ -4,7 +4,7 @@ use std::{process::Stdio, time::Duration};
 
 use ledgerline_cli::local::Signal;
 use ledgerline_protocol::{
-    Address,
+    Address, ClusterFile,
     status::{NodeStatus, Role, Status},
 };
 use tokio::{
@@ -32,6 +32,25 @@ async fn an_excluded_machine_is_drained_unless_the_cluster_needs_it() {
     let counts =
         fixture.run(&["configure", "--proxies", "2", "--resolvers", "auto"]).await.output();
     assert_eq!(counts, "proxies    2\nresolvers  auto\nlog teams  auto\n");
+}
+
+#[tokio::test]
+async fn the_last_machine_in_the_cluster_file_is_not_safe_to_remove_until_the_file_names_another() {
+    let fixture = Fixture::start(|plan| plan.nodes = 6).await;
+    let (plan, id) = (fixture.cluster.plan(), fixture.cluster.id());
+    let path = plan.dir.join("other.cluster");
+    let run_with = async |seeds: &[usize], arguments: &[&str]| {
+        let seeds = seeds.iter().map(|node| plan.address(*node)).collect();
+        std::fs::write(&path, ClusterFile { id, seeds, requires_tls: false }.to_string()).unwrap();
+        crate::run(&[arguments, &["--cluster", path.to_str().unwrap()]].concat()).await
+    };
+    let refused = run_with(&[5], &["exclude", "node-5"]).await;
+    let advice = "change the addresses in every copy of the file";
+    assert!(!refused.success && refused.stderr.contains(advice), "{refused:#?}");
+    let said = run_with(&[5], &["status"]).await.stdout;
+    assert!(said.contains(advice) && !said.contains("safe to remove"), "{said}");
+    let said = run_with(&[0, 1, 2, 5], &["exclude", "node-5"]).await.output();
+    assert!(said.contains("safe to remove node-5"), "{said}");
 }
 
 #[tokio::test]

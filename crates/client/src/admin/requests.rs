@@ -117,6 +117,22 @@ pub async fn settled_status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, 
     }
 }
 
+/// The machine of each node in the cluster file that runs. A seed may be another name than its node's address.
+pub async fn machines_of_seeds(rpc: &Rpc, cluster: &ClusterFile, status: &Status) -> Vec<Machine> {
+    let machine_of = async |seed: &Address| match status
+        .nodes
+        .iter()
+        .find(|node| node.info.process.address == *seed)
+    {
+        Some(node) => node.down_for.is_none().then(|| node.info.process.machine.clone()),
+        None => {
+            let answer = rpc.runtime().timeout(METRICS_TIMEOUT, call_seed(rpc, seed, &Identify));
+            Some(answer.await.ok()?.ok()?.info.process.machine)
+        }
+    };
+    join_all(cluster.seeds.iter().map(machine_of)).await.into_iter().flatten().collect()
+}
+
 /// What each node that is up has counted. Those that do not answer promptly are left out.
 pub async fn metrics(rpc: &Rpc, status: &Status) -> BTreeMap<Address, NodeMetrics> {
     let up = status.nodes.iter().filter(|node| node.down_for.is_none());

@@ -4,6 +4,7 @@ pub mod json;
 pub mod keepers;
 mod misdials;
 pub mod releases;
+pub mod seeds;
 pub mod snapshots;
 pub mod standby;
 mod text;
@@ -66,11 +67,15 @@ impl ShowStatus {
                 }
             }
         }
-        let answer = match healthy {
+        let mut answer = match healthy {
             Some(status) => Ok(status),
             None => {
                 settled_status(cluster.database.rpc(), &cluster.file).await.map_err(explain_silence)
             }
+        };
+        let last_seeds = match &mut answer {
+            Ok(status) => seeds::withhold_last(&cluster, status).await,
+            Err(_) => None,
         };
         let restore = match &answer {
             Ok(status) if status.available => {
@@ -101,7 +106,7 @@ impl ShowStatus {
                 steps.extend(keepers.map(|(_, step)| step));
                 steps.extend(history::step_for_stopped_seeds(&cluster).await);
                 steps.extend(misdials::own_steps(cluster.database.rpc(), status).await);
-                steps.extend(restore);
+                steps.extend(last_seeds.into_iter().chain(restore));
                 print(std::fmt::from_fn(|f| Report(status).write(f, &steps)))?;
                 let mut shown = sites.iter().filter(|it| it.site.is_paired());
                 shown.try_for_each(|it| say!("\n{}", standby::describe(it)))?
