@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: No machine has room to replace a dead one. The logs will grow until commits stop. See `ledgerline status`.
 
+      - alert: LedgerlineKeysLocked
+        expr: max by (job) (ledgerline_cluster_locked_ranges) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: A restore or an import keeps applications out of some keys, and may have died. See `ledgerline restore status`.
+
       - alert: LedgerlineBackupBehind
         expr: max by (job) (ledgerline_cluster_backup_behind * ledgerline_cluster_backup_restorable + ledgerline_cluster_backup_failing) > 0
         for: 1m

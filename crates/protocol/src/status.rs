@@ -503,7 +503,7 @@ impl Status {
     /// The status for viewers who may see no keys. Any new field that holds a key must be emptied
     /// here.
     pub fn without_keys(mut self) -> Self {
-        self.configuration.locks.0.clear();
+        self.configuration.locks.0.iter_mut().for_each(|lock| lock.range = KeyRange::USER);
         for NodeStatus { report, .. } in &mut self.nodes {
             if let Some(resolver) = &mut report.resolver {
                 resolver.quantiles.clear();

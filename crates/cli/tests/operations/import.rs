@@ -1,5 +1,6 @@
 //! `ledgerline import`, with our own C library and a second cluster in FoundationDB's place.
 
+use ledgerline_backup::restore::Import;
 use ledgerline_client::Version;
 use tokio::process::Command;
 
@@ -61,4 +62,27 @@ async fn an_import_is_verified_although_a_full_page_cannot_be_read_in_time() {
     import.arg("--client-lib").arg(built("libfdb_c.so"));
     import.env("LD_PRELOAD", slow_link).env("SLOW_HOST", plan.host.to_string());
     assert!(finish(import).await.output().contains("Imported and verified 16 rows"));
+}
+
+#[tokio::test]
+async fn a_cluster_is_not_healthy_while_a_dead_import_locks_keys() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (from, range) = ("nowhere".into(), ledgerline_client::KeyRange::prefix(b"app/"));
+    let version = ledgerline_client::Version(1);
+    let import = Import { from, range, version, time: None, may_overwrite: false };
+    let has_begun = tokio::sync::Notify::new();
+    let running = import.run(fixture.cluster.database(), async |_| {
+        has_begun.notify_one();
+        std::future::pending::<ledgerline_backup::Result<()>>().await
+    });
+    tokio::select! {
+        outcome = running => panic!("the import has ended: {outcome:?}"),
+        () = crate::eventually(has_begun.notified()) => {}
+    }
+    let said = fixture.run(&["status", "--wait", "--timeout", "10s"]).await;
+    assert!(!said.success && !said.stdout.contains("Healthy"), "{said:#?}");
+    let is_explained = async || fixture.run(&["status"]).await.stdout.contains("restore status");
+    crate::eventually(async { while !is_explained().await {} }).await;
+    fixture.run(&["restore", "--abandon"]).await.output();
+    assert!(fixture.run(&["status", "--wait"]).await.output().starts_with("Healthy"));
 }

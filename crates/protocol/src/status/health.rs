@@ -99,6 +99,7 @@ pub fn is_healthy(status: &Status) -> bool {
             || is_lagging(status, node)
     };
     status.is_fully_available()
+        && locked_ranges(status) == 0
         && status.short_snapshots.is_empty()
         && status.waiting_for.is_none()
         && status.failures_survivable >= failures_survivable_max(machines_included(status))
@@ -107,6 +108,11 @@ pub fn is_healthy(status: &Status) -> bool {
         && misdials(status).is_empty()
         && !is_starved(status)
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
+}
+
+/// How many key ranges an unfinished restore or import keeps applications out of.
+pub fn locked_ranges(status: &Status) -> usize {
+    status.configuration.locks.held().count()
 }
 
 pub fn machines_included(status: &Status) -> usize {

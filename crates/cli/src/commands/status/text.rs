@@ -11,7 +11,10 @@ use ledgerline_protocol::{
     Address, KeyRange, key_after,
     limits::{COPIES, failures_survivable_max},
     shard_map::Replica,
-    status::{BackupReport, Distribution, NodeStatus, Problem, Status, health::shared_hosts},
+    status::{
+        BackupReport, Distribution, NodeStatus, Problem, Status,
+        health::{locked_ranges, shared_hosts},
+    },
 };
 
 use super::{
@@ -279,6 +282,13 @@ impl Report<'_> {
                 format!("Old logs are needed for {hold}, until it is moved, released or broken.")
             },
         ));
+        if locked_ranges(self.0) > 0 {
+            steps.push(
+                "Applications can neither read nor write the keys of an unfinished restore or \
+                 import: see `ledgerline restore status`."
+                    .into(),
+            );
+        }
         steps.extend(snapshots::next_steps(self.0));
         steps.extend(super::zones::next_steps(self.0).take(ROWS_MAX));
         if steps.is_empty() && !is_healthy(self.0) {

@@ -165,13 +165,18 @@ impl Page<'_> {
         let gauges = [
             (
                 "available",
-                "Whether commits and all reads can succeed.",
+                "Whether commits and all reads can succeed, except in locked ranges.",
                 (status.is_fully_available() && !status.is_only_hopeful()).into(),
             ),
             (
                 "failures_survivable",
                 "Machines that could be lost.",
                 status.failures_survivable.into(),
+            ),
+            (
+                "locked_ranges",
+                "Key ranges that an unfinished restore or import locks.",
+                health::locked_ranges(status) as u64,
             ),
             ("throttled", "Whether transactions are slowed.", status.limited_by.is_some().into()),
             ("nodes_down", "Nodes that are down and not excluded.", down as u64),
