@@ -41,6 +41,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [salvage-revives-deleted-rows](salvage-revives-deleted-rows.md) | `salvage load` brings back rows that were deleted after their store was last written, but asks first | partly fixed |
 | [exclude-locks-out-new-clients](exclude-locks-out-new-clients.md) | `exclude` called the last machines in the cluster file safe to remove | fixed |
 | [dead-import-is-healthy](dead-import-is-healthy.md) | A dead import locked keys while the cluster was "Healthy" | fixed |
+| [restore-of-nothing-succeeds](restore-of-nothing-succeeds.md) | A restore of a prefix that matched nothing said "Restored" | fixed |
 | [salvage-loads-nothing](salvage-loads-nothing.md) | `salvage load` could succeed and load nothing of the last copy | fixed |
 | [salvage-after-two-write-offs](salvage-after-two-write-offs.md) | After two write-offs of one range, loading the older store kept the newer one's values out | fixed |
 | [salvage-loads-unseen-store](salvage-loads-unseen-store.md) | After two write-offs of one range, loading the older store also loaded the newer one | fixed |

@@ -2,7 +2,7 @@
 
 use std::{future::pending, num::NonZeroU32, time::Duration};
 
-use ledgerline_client::{Database, Options, RestoreNotice, Transaction};
+use ledgerline_client::{Database, Options, RestoreNotice, Scan, Transaction};
 use ledgerline_protocol::{Key, KeyRange, Version};
 use ledgerline_runtime::{Signal, probe, race};
 
@@ -21,6 +21,7 @@ use super::{
 use crate::{Catalog, Error, Place, Result, job::as_system};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
+const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Request {
@@ -59,6 +60,22 @@ pub struct Restored {
     pub was_resumed: bool,
     /// It had finished before this request, and no command had told of that.
     pub had_finished: bool,
+    /// The version of this cluster at which it finished.
+    pub finished: Version,
+}
+
+impl Restored {
+    /// Whether it is certain that the restore has left no row in its `target`.
+    pub async fn is_empty(&self, database: &Database, target: &KeyRange) -> bool {
+        has_no_rows(database, target).await
+            && matches!(is_unchanged(database, target.clone(), self.finished).await, Ok(true))
+    }
+}
+
+/// False too if the keys cannot be read, as while they are locked.
+pub async fn has_no_rows(database: &Database, range: &KeyRange) -> bool {
+    let first = database.run(|tx| tx.get_range(Scan::from(range).limit(1)));
+    matches!(database.runtime().timeout(LOOK_TIMEOUT, first).await, Ok(Ok(it)) if it.rows.is_empty())
 }
 
 /// Has the cluster restore what is requested, and waits for that. If the same request is unfinished,
@@ -81,14 +98,14 @@ pub async fn restore(
     };
     let outcome = wait_for(database, catalog, id, on_progress).await;
     lift_unused_locks(database).await?;
-    let Restore { goal, bytes, .. } = outcome?;
+    let Restore { goal, bytes, phase_began: finished, .. } = outcome?;
     let (version, had_finished) = (goal.version, matches!(resumed, Some((_, Phase::Finished))));
     // A version's time is only for the reader, so nothing fails for want of it.
     let time = catalog.time_of(version).await.unwrap_or_default();
     // A driver of protocol 11 leaves this to the command.
     goal.restore_tenants(catalog, database).await?;
     mark_reported(database, id).await?;
-    Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished })
+    Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished, finished })
 }
 
 /// Takes note that an operator knows of the restore's end. The same request then restores anew.

@@ -36,8 +36,8 @@ mod target;
 
 pub use self::{
     command::{
-        Leftovers, Precedent, Progress, Request, Restored, abandon, abandon_with, mark_reported,
-        precedent, restore,
+        Leftovers, Precedent, Progress, Request, Restored, abandon, abandon_with, has_no_rows,
+        mark_reported, precedent, restore,
     },
     driver::drive,
     earlier::CheckpointLayout,

@@ -130,6 +130,8 @@ impl Restore {
             Some(prefix) => format!("{} into {}", self.range, KeyRange::prefix(prefix)),
             None => self.range.to_string(),
         };
+        let target = self.into_prefix.as_deref().map_or(request.range.clone(), KeyRange::prefix);
+        let was_empty = restore::has_no_rows(&database, &target).await;
         match restore::precedent(&database, &catalog, &request).await? {
             Some(Precedent::Reported) if self.overwrite => {
                 note(format_args!(
@@ -204,6 +206,11 @@ impl Restore {
                     ));
                 }
             }
+        }
+        if restored.is_empty(&database, &target).await {
+            let news = format!("the backup has no rows in {} as of {moment}", self.range);
+            ensure!(!was_empty || request.range == KeyRange::USER, "nothing was restored: {news}");
+            return Ok(say!("The keys are empty now, since {news}.")?);
         }
         Ok(say!(
             "{} {keys} as of {moment}, from {} of files, in {:.1} s.",

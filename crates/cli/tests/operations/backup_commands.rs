@@ -20,6 +20,30 @@ async fn a_backup_keeps_the_options_that_a_later_start_leaves_out() {
     assert_eq!(start(&["--defaults"]).await, (24, None));
 }
 
+/// A cluster, and a stopped backup of its one row.
+async fn backed_up(dir: &TempDir) -> (Fixture, String) {
+    let (fixture, url) = (Fixture::start(|_| {}).await, format!("file://{}", dir.path().display()));
+    fixture.shell("set notes/dan milk").await.output();
+    fixture.run(&["backup", "start", "--to", &url]).await.output();
+    fixture.run(&["backup", "stop"]).await.output();
+    (fixture, url)
+}
+
+#[tokio::test]
+async fn a_restore_of_a_prefix_that_matches_nothing_says_so() {
+    let dir = TempDir::new().unwrap();
+    let (fixture, url) = backed_up(&dir).await;
+    let restore = async |prefix| {
+        fixture.run(&["restore", "--from", &url, "--prefix", prefix, "--overwrite"]).await
+    };
+    let said = restore("notes/don").await;
+    assert!(!said.success && said.stderr.contains("nothing was restored"), "{said:#?}");
+    fixture.shell("set notes/eve tea").await.output();
+    let said = restore("notes/eve").await.output();
+    assert!(said.contains("are empty now") && !said.contains("Restored"), "{said}");
+    assert!(restore("notes/dan").await.output().contains("Restored"));
+}
+
 #[tokio::test]
 async fn a_process_that_is_out_of_descriptors_cannot_open_a_store_and_does_not_panic() {
     let (dir, mut refusals) = (TempDir::new().unwrap(), 0);
