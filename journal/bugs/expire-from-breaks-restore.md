@@ -10,6 +10,7 @@
 
 **Why the rest has no fix.** Take two runs, one with a restore that can only read and one without. The store has the same bytes in both, and an expiry that knows no cluster sees nothing else. It must delete in the second, so it does in the first.
 The restore then stops and names the files, and never reports success.
+Since it may have cleared live rows by then, the command first tries to leave a mark, and asks if it cannot and the keys have rows. It does not notice nodes that have fewer rights than itself.
 
 | not taken | why |
 |---|---|
@@ -17,4 +18,4 @@ The restore then stops and names the files, and never reports success.
 | Deleting only some time after the expiry | A restore can be held up for any time, and `expire` would free nothing |
 | Copying every file before the keys are cleared | It takes room for the data twice over |
 
-**Test.** `an_expiry_that_knows_no_cluster_spares_a_running_restore`, and the mutant `backup-expiry-ignores-marks`. `an_expiry_spares_a_restore_that_could_leave_no_mark` is expected to fail.
+**Tests.** `a_restore_that_can_leave_no_mark_asks_before_it_clears_keys`, `an_expiry_that_knows_no_cluster_spares_a_running_restore`, and the mutant `backup-expiry-ignores-marks`. `an_expiry_spares_a_restore_that_could_leave_no_mark` is expected to fail.

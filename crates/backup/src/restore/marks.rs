@@ -19,6 +19,15 @@ pub async fn place(database: &Database, catalog: &Catalog, restore: &Restore) ->
     matches!(database.runtime().timeout(STORE_TIMEOUT, mark).await, Ok(Ok(())))
 }
 
+/// Whether this process can leave a mark. It takes its own away again.
+pub async fn can_leave_mark(database: &Database, catalog: &Catalog) -> bool {
+    let (id, version) = (database.runtime().random(), catalog.manifest.highest_version());
+    let mark = catalog.repository.mark_restore(id, version, version);
+    let is_left = matches!(database.runtime().timeout(STORE_TIMEOUT, mark).await, Ok(Ok(())));
+    release_if_ended(database, catalog, id, None).await;
+    is_left
+}
+
 /// One that was cut short keeps its mark, since it can be resumed.
 pub async fn release_if_ended(
     database: &Database,

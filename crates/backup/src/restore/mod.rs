@@ -46,6 +46,7 @@ pub use self::{
     import::{Import, ImportWriter},
     ingest::{expect_follower, note_follower},
     lock::lift_unused_locks,
+    marks::can_leave_mark,
     memory::PART_MEMORY_BYTES_MAX,
     mirrored::MirroredNotices,
     part::{run_part, run_part_within},

@@ -131,7 +131,17 @@ impl Restore {
             None => self.range.to_string(),
         };
         let target = self.into_prefix.as_deref().map_or(request.range.clone(), KeyRange::prefix);
-        let was_empty = restore::has_no_rows(&database, &target).await;
+        let is_locked = database.view().get().is_some_and(|view| {
+            view.cluster_state.configuration.locks.held().any(|it| it.range.intersects(&target))
+        });
+        let was_empty = !is_locked && restore::has_no_rows(&database, &target).await;
+        if self.overwrite && !was_empty && !restore::can_leave_mark(&database, &catalog).await {
+            note(
+                "The backup cannot be written to, so an expiry elsewhere will not know of this \
+                 restore, and may delete its files after the keys have been cleared. Run none meanwhile.",
+            );
+            self.consent.ask("restore")?;
+        }
         match restore::precedent(&database, &catalog, &request).await? {
             Some(Precedent::Reported) if self.overwrite => {
                 note(format_args!(

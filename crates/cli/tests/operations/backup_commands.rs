@@ -45,6 +45,20 @@ async fn a_restore_of_a_prefix_that_matches_nothing_says_so() {
 }
 
 #[tokio::test]
+async fn a_restore_that_can_leave_no_mark_asks_before_it_clears_keys() {
+    let dir = TempDir::new().unwrap();
+    let (fixture, url) = backed_up(&dir).await;
+    std::fs::write(dir.path().join("restoring"), "not a folder").unwrap();
+    fixture.shell("set notes/dan tea").await.output();
+    let restore = ["restore", "--from", &url, "--overwrite", "--yes"];
+    let said = fixture.run(&restore[..4]).await;
+    assert!(!said.success && said.stderr.contains("an expiry elsewhere"), "{said:#?}");
+    assert!(fixture.shell("get notes/dan").await.output().contains("tea"));
+    fixture.run(&restore).await.output();
+    assert!(fixture.shell("get notes/dan").await.output().contains("milk"));
+}
+
+#[tokio::test]
 async fn a_process_that_is_out_of_descriptors_cannot_open_a_store_and_does_not_panic() {
     let (dir, mut refusals) = (TempDir::new().unwrap(), 0);
     for limit in 6..24 {
