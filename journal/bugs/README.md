@@ -506,7 +506,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | partly fixed |
 | [rebuilt-primary-fails-waiting-clients](rebuilt-primary-fails-waiting-clients.md) | Another cluster at a lost primary's addresses failed the clients that waited for the failover | fixed |
 | [detach-before-upgrade-locks-tenants-out](detach-before-upgrade-locks-tenants-out.md) | A standby that a primary of protocol 11 seeded again kept its tenants suspended | fixed |
-| [refounded-witness-makes-two-primaries](refounded-witness-makes-two-primaries.md) | A witness that has lost its disks confirms a replaced primary, until the new one reaches it | partly fixed |
+| [refounded-witness-makes-two-primaries](refounded-witness-makes-two-primaries.md) | A witness that had lost its disks confirmed a replaced primary | fixed |
 | [stranger-takes-snapshots](stranger-takes-snapshots.md) | At a stopped site, a name that was never a tenant could take snapshots | fixed |
 | [check-blames-young-snapshot](check-blames-young-snapshot.md) | `check` blamed the disks for a snapshot that a stalled standby had not saved yet | fixed |
 | [self-stopped-backup-omits-commits](self-stopped-backup-omits-commits.md) | The backup of a detached standby that had stopped by itself restored times whose commits it lacked | fixed |

@@ -1,16 +1,25 @@
 # refounded-witness-makes-two-primaries
 
-**As it stands:** partly fixed. A witness that has lost all its disks since a failover confirms the replaced primary, until the new one has told it of the failover again.
+**As it stands:** fixed. A witness that had lost all its disks since a failover confirmed the replaced primary.
 
 **Found by** an independent test of the fixes for standbys, on real processes.
 
 **How it showed.** After a plain failover the witness was founded again. The old primary booted, and reached the witness but not the other site. Both sites acknowledged commits, and the old one's were lost.
 
-**Cause.** A witness with no record objects to no primary, and the new primary said only once that it goes on alone.
+**Cause.** A witness with no record objected to no primary.
 
-**Fix.** A primary that is alone already asks the witness many times a second what it knows. If that is nothing, it now says it again, within about half of `--max-lag`.
+**First fix.** A primary that is alone tells such a witness again. That left the time until it did, which has no bound if only the old primary reaches the witness.
 
-**What stays.** If the old primary reaches the blank witness first, and not the other site, it serves until the new one reaches the witness. It cannot tell that witness from one that nobody has told anything yet.
-To close this, `attach` would have to write the first record, and a primary would have to refuse a witness without one. That has not been tried: pairs that an earlier command has attached may have no record.
+**Fix.** A witness with no record confirms nobody, and takes only a claim that is *vouched for* (`Claim::Vouched`), by somebody who knows without it that the primary has not been replaced:
 
-**Tests.** `a_witness_that_has_been_founded_again_is_told_of_the_failover` failed before. `a_blank_witness_that_hears_only_from_the_replaced_primary_does_not_confirm_it` is expected to fail.
+- `attach`, which writes the first record before it pairs the sites;
+- a primary that its standby has just confirmed, which also covers a pair that an earlier release has left with no record;
+- a primary whose present generation the witness had let go on alone, since it refused every failover from then on.
+
+A forced failover beside such a witness goes on without it, as if it were silent.
+
+**Cost.** A primary that has lost its standby, and has a recovery while its witness is being founded again, serves nobody until `standby detach --force`, as `status` advises.
+
+**Left.** A standby can confirm its primary between the witness's consent and its own failover. The witness would have to be lost and founded again within that one command.
+
+**Tests.** `a_blank_witness_that_hears_only_from_the_replaced_primary_does_not_confirm_it` and `a_witness_that_has_been_founded_again_is_told_of_the_failover` failed before. The mutants are `standby-blank-witness-*`.

@@ -326,7 +326,7 @@ impl Model for Sites {
                 state.statements += 1;
             }
             Action::Judge(testimony) => {
-                state.witness = Claim::Primary(testimony).judge(old.witness).ok()?;
+                state.witness = Claim::Vouched(testimony).judge(old.witness).ok()?;
                 for own in
                     state.clusters.iter_mut().filter(|it| it.said == Some((testimony, false)))
                 {

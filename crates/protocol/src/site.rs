@@ -587,12 +587,24 @@ pub enum Claim {
     FailOver {
         epoch: u64,
     },
+    /// Like [`Self::Primary`], from somebody who knows without the witness that this primary has not been replaced.
+    /// A witness that has no record takes no other claim, since it may have lost one.
+    Vouched(Testimony),
 }
 
 impl Testimony {
-    /// Whether the witness has let nobody replace the primary of `epoch`.
+    /// Whether the witness knows that it has let nobody replace the primary of `epoch`.
     pub fn confirms(self, epoch: u64) -> bool {
-        self.epoch <= epoch
+        !self.is_blank() && self.epoch <= epoch
+    }
+
+    pub fn is_blank(self) -> bool {
+        self == Self::default()
+    }
+
+    /// The primary has just begun, or is about to get a standby that has nothing yet.
+    pub fn first(epoch: u64) -> Self {
+        Self { epoch, version: Version(0), is_alone: true }
     }
 
     /// The primary is giving up its standby, and is alone for good.
@@ -609,13 +621,16 @@ impl Claim {
     /// The witness's next record if it consents, or else its present one.
     pub fn judge(self, known: Testimony) -> Result<Testimony, Testimony> {
         match self {
-            Self::Primary(new) if new >= known => Ok(new),
-            Self::Primary(new) if new.is_alone && known == Testimony::last(new.epoch) => Ok(known),
-            // It may have lost its disks, and with them the primary's word that it goes on alone.
-            Self::FailOver { .. } if known == Testimony::default() => Err(known),
+            Self::Primary(_) | Self::FailOver { .. } if known.is_blank() => Err(known),
+            Self::Primary(new) | Self::Vouched(new) if new >= known => Ok(new),
+            Self::Primary(new) | Self::Vouched(new)
+                if new.is_alone && known == Testimony::last(new.epoch) =>
+            {
+                Ok(known)
+            }
             Self::FailOver { epoch } if epoch == known.epoch => Ok(known),
             Self::FailOver { epoch } if epoch > known.epoch + u64::from(known.is_alone) => {
-                Ok(Testimony { epoch, version: Version(0), is_alone: true })
+                Ok(Testimony::first(epoch))
             }
             _ => Err(known),
         }

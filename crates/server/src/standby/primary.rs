@@ -31,6 +31,8 @@ pub(super) struct Primary {
     replicated: Cell<Option<Version>>,
     /// Whether the witness has last heard that the primary is alone, unless that is in doubt.
     testified: Cell<Option<bool>>,
+    /// The witness has let this primary go on alone, and so would have refused every failover since.
+    is_irreplaceable: Cell<bool>,
     /// The limit, less the lag allowed.
     covered: Cell<Version>,
 }
@@ -47,8 +49,17 @@ impl Primary {
     pub fn new(host: &Host, site: Arc<Site>, generation: Generation) -> Self {
         let standby = site.peer.as_ref().map(|peer| Distant::new(&host.runtime, peer));
         let witness = site.witness.as_ref().map(|it| Distant::new(&host.runtime, &it.cluster));
-        let (replicated, testified, covered) = Default::default();
-        Self { site, generation, standby, witness, replicated, testified, covered }
+        let (replicated, testified, is_irreplaceable, covered) = Default::default();
+        Self {
+            site,
+            generation,
+            standby,
+            witness,
+            replicated,
+            testified,
+            is_irreplaceable,
+            covered,
+        }
     }
 
     pub async fn run(&self, host: &Host) -> Infallible {
@@ -89,6 +100,23 @@ impl Primary {
 
     async fn ask_witness(&self, claim: Claim) -> Option<Result<Testimony, Testimony>> {
         self.witness.as_ref()?.call(&AskWitness { attachment: self.site.attachment, claim }).await
+    }
+
+    /// Says whether the witness has taken it. One that has no record may have forgotten a failover, so this primary
+    /// must know otherwise that there was none: by the standby's word, or since it has been alone all along.
+    async fn testify(&self, testimony: Testimony) -> bool {
+        let &Site { attachment, epoch, .. } = &*self.site;
+        let was_alone = self.is_irreplaceable.get() && testimony.is_alone;
+        self.is_irreplaceable.set(was_alone);
+        let mut verdict = self.ask_witness(Claim::Primary(testimony)).await;
+        if verdict == Some(Err(Testimony::default()))
+            && (was_alone || self.ask_standby(ConfirmPrimary { attachment, epoch }).await.is_some())
+        {
+            verdict = self.ask_witness(Claim::Vouched(testimony)).await;
+        }
+        let Some(verdict) = verdict else { return false };
+        self.is_irreplaceable.set(verdict.is_ok() && testimony.is_alone);
+        verdict.is_ok()
     }
 
     async fn inquire(&self) -> Option<Testimony> {
@@ -155,8 +183,7 @@ impl Primary {
             };
             if let Some(is_alone) = news {
                 self.testified.set(None);
-                let claim = Claim::Primary(Testimony { epoch: site.epoch, version, is_alone });
-                if let Some(Ok(_)) = self.ask_witness(claim).await {
+                if self.testify(Testimony { epoch: site.epoch, version, is_alone }).await {
                     self.testified.set(Some(is_alone));
                     testified_at = version;
                     if is_alone {
@@ -171,10 +198,9 @@ impl Primary {
     }
 
     /// An operator who forces a failover vouches that this site has stopped, and may be wrong. And a witness that has
-    /// lost its record must be told again, or it would confirm the primary that this one has replaced.
+    /// lost its record must be told again, while this generation can still vouch for itself.
     async fn check_testimony(&self, host: &Host) -> Infallible {
-        let is_void =
-            |known: Testimony| !known.confirms(self.site.epoch) || known == Testimony::default();
+        let is_void = |known: Testimony| !known.confirms(self.site.epoch);
         loop {
             host.runtime.sleep(review_interval(&self.site)).await;
             if self.testified.get() == Some(true) && self.inquire().await.is_some_and(is_void) {

@@ -234,7 +234,8 @@ impl SiteAdmin {
             if [self.remote.id, primary.remote.id].contains(&cluster.id) {
                 return refuse("the witness must be a third cluster");
             }
-            let ask = AskWitness { attachment, claim: Claim::INQUIRY };
+            let first = Testimony::first(primarys.as_ref().map_or(0, |site| site.epoch));
+            let ask = AskWitness { attachment, claim: Claim::Vouched(first) };
             if Distant::new(&self.runtime, cluster).call(&ask).await.is_none() {
                 return refuse("the witness does not answer. To do without one, add --no-witness");
             }
@@ -279,6 +280,10 @@ impl SiteAdmin {
     async fn release_witness(&self, site: &Site) -> Result<()> {
         match self.ask_witness(site, Claim::Primary(Testimony::last(site.epoch))).await {
             Some(Ok(_)) => Ok(()),
+            Some(Err(known)) if known.is_blank() => refuse(
+                "the witness has no record of these sites. If the standby has not failed over, use \
+                 `ledgerline standby detach --force`",
+            ),
             Some(Err(_)) => refuse(
                 "the witness has let the other site replace this primary. If that has not failed \
                  over after all, use `ledgerline standby detach --force`",

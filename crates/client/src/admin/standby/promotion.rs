@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_protocol::{
     limits::VERSIONS_PER_SECOND,
     messages::control::GetStatus,
-    site::{Claim, Site, SiteChange, SiteRole, Testimony, Witness},
+    site::{Claim, Site, SiteChange, SiteRole, Witness},
     status::Status,
 };
 use ledgerline_runtime::{Instant, Signal, race};
@@ -286,7 +286,7 @@ impl SiteAdmin {
             Some(Ok(())) => Ok(false),
             Some(Err(known)) if is_forced => Ok(!known.confirms(site.epoch)),
             None if is_forced => Ok(true),
-            Some(Err(known)) if known == Testimony::default() => refuse(
+            Some(Err(known)) if known.is_blank() => refuse(
                 "the witness has no record of these sites, so this one may lack any number of \
                  commits. If the primary has stopped for good, add --force",
             ),
