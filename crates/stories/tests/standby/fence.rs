@@ -232,9 +232,7 @@ fn a_witness_that_has_been_founded_again_is_told_of_the_failover() {
     boot_beside_blank_witness(false);
 }
 
-/// Known issue: refounded-witness-makes-two-primaries.
 #[test]
-#[should_panic(expected = "two primaries")]
 fn a_blank_witness_that_hears_only_from_the_replaced_primary_does_not_confirm_it() {
     boot_beside_blank_witness(true);
 }
