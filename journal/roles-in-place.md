@@ -1,6 +1,6 @@
 # Roles stay in place
 
-**As it stands:** a recovery moves only the roles that have failed. A cluster with twenty pipeline nodes or more has all its roles whether or not it has load.
+**As it stands:** a recovery moves only the roles that have failed. A cluster with twenty pipeline nodes or more has all its roles whether or not it has load. A proxy that fails is dismissed, with no recovery.
 
 ## The problem
 
@@ -35,3 +35,21 @@ Smaller clusters follow the load as before, since their proxies and resolvers ch
 
 Twelve resolvers that begin without load have even cuts of the key space, so one may get all the work. Ranges were cut anew only for a resolver that was 70% busy over 2.5 s, which no event loop reached on the VMs.
 Now it is enough that a fifth of its time goes on more than its share, by its latest report.
+
+## Dismissing a proxy
+
+Nothing that has been ordered waits for a proxy, yet its death cost everybody a recovery. Now the cluster state names it as dismissed, and a spare in its place.
+Its clients resolve their commits at once. That needs no new rule: a fence already refuses an attempt that arrives late, in the same generation as in the next.
+
+| how others tell that a proxy is gone | verdict |
+|---|---|
+| It is no longer listed | A proxy that is given up for lack of load is not listed either, and still has commits under way. Fencing those would abort them for nothing. And the same process may be listed again |
+| A number for each appointment | Lets a thawed node serve again, but does not tell a failure from a retirement either |
+| **A list of dismissed processes** | Chosen. None gets a role again in that generation. Freezes use up the spares, and the recovery that then follows empties the list |
+
+The list is stored, since two copies of one revision must be equal. That raised the formats `identity` and `register` to 9, and `overtaken` to 2.
+
+Three things had relied on the recovery to end a wait for a proxy, and now end at its dismissal: a client that still reaches a proxy which is cut off, a relay, and the sequencer's loans of room.
+
+A proxy's complaint does not say which end is at fault. If commits go on after it, the proxy is the cheaper one to replace. But idle batches commit even if no proxy reaches the sequencer, so a second proxy's complaint starts a recovery.
+For the same reason, of the two ends of a broken link, one that has only a proxy is blamed first.

@@ -17,6 +17,7 @@ use ledgerline_protocol::{
 };
 
 use super::{
+    dismissal::can_be_dismissed,
     roster::{Health, Member, Roster},
     shape,
     state::Controller,
@@ -158,12 +159,19 @@ pub(super) fn problems(
         let is_there = |process: &Process| process.machine == *machine;
         let leads = roster.get(controller).is_some_and(|member| is_there(member.process()));
         let is_idle = !cluster_state.pipeline().any(is_there);
+        let takes_no_recovery = cluster_state.generation.as_ref().is_some_and(|generation| {
+            generation
+                .processes()
+                .filter(|it| is_there(it))
+                .all(|it| can_be_dismissed(generation, it))
+        });
+        let cheapness = (is_idle, takes_no_recovery);
         let blame = roster.probations.blame_of(machine);
         // A few losses in a row look like a broken link, long before either end is found lossy.
         let nodes = roster.up().filter(|it| is_there(it.process()));
         let losses = nodes.map(|it| it.report.links.lossy_peers as usize).max().unwrap_or(0);
         let was_blamed = blamed_before.contains(machine);
-        (unfit.contains(machine), losses >= COPIES, blame, was_blamed, losses, is_idle, !leads)
+        (unfit.contains(machine), losses >= COPIES, blame, was_blamed, losses, cheapness, !leads)
     });
     let sequencer =
         cluster_state.generation.as_ref().and_then(|it| roster.get(&it.sequencer.address));

@@ -32,6 +32,9 @@ impl Controller {
             if depleted && self.with_better_coordinators(&cluster_state).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.await_news(&mut seen).await;
+            } else if !depleted && let Some(next) = self.with_dismissals(&cluster_state) {
+                probe("controller: dismissed a node");
+                self.change_cluster_state(next).await.map_err(deposed)?;
             } else if !depleted && let Some(reason) = self.reason_to_recover(&cluster_state) {
                 let backoff = self.recovery_backoff();
                 if !backoff.is_zero() {

@@ -1,8 +1,8 @@
-//! A pipeline role's complaint that its generation is stuck always starts a recovery. This decides
-//! which machine is at fault, so that the next generation avoids it.
+//! A pipeline role's complaint that its generation is stuck starts a recovery, unless a
+//! [dismissal](super::dismissal) will do. This decides which machine is at fault, so that the next generation avoids it.
 
 use ledgerline_host::health::probation::{self, Charge};
-use ledgerline_protocol::{Generation, messages::control::Complain};
+use ledgerline_protocol::messages::control::Complain;
 
 use super::state::Controller;
 
@@ -14,7 +14,10 @@ impl Controller {
         if cluster_state.pipeline().any(|it| self.host.watchdog.is_excused(&it.address, now)) {
             return;
         }
-        if cluster_state.generation.as_ref().map(Generation::id) == Some(complaint.generation) {
+        if let Some(generation) = &cluster_state.generation
+            && generation.id() == complaint.generation
+            && !self.is_matter_for_dismissal(generation, &complaint)
+        {
             let first = self.complaint.take().filter(|it| it.generation == complaint.generation);
             self.complaint.set(first.or(Some(complaint)));
             self.notify();

@@ -44,7 +44,7 @@ impl Controller {
         cluster_state: &ClusterState,
         generation: &Generation,
     ) -> Option<Generation> {
-        let Generation { sequencer, proxies, resolvers, logs } = generation;
+        let Generation { sequencer, proxies, resolvers, logs, .. } = generation;
         let (runtime, teams) = (&self.host.runtime, logs.teams.len());
         let present = Shape::of(generation);
         let is_provoked = provoke("controller: changed the front for no reason")
@@ -64,7 +64,8 @@ impl Controller {
             teams,
         };
         if wanted.resolvers > present.resolvers && !is_provoked {
-            let spares = self.spares_in_order(roster, cluster_state).len();
+            let spares =
+                self.best_first(shape::spares(roster, cluster_state), roster, cluster_state).len();
             wanted.resolvers = wanted.resolvers.min(present.resolvers + spares);
         }
         let is_recut =
@@ -72,7 +73,9 @@ impl Controller {
         if wanted == present && !is_recut {
             return None;
         }
-        let spares = &mut self.spares_in_order(roster, cluster_state).into_iter();
+        let spares = &mut self
+            .best_first(shape::spares(roster, cluster_state), roster, cluster_state)
+            .into_iter();
         let mut next = generation.clone();
         if is_recut {
             let holders = Vec::from_iter(resolvers.iter().map(|it| it.process.clone()));
@@ -84,12 +87,16 @@ impl Controller {
         Some(next)
     }
 
-    /// The best first: without shards, and on a machine that has few roles.
-    fn spares_in_order(&self, roster: &Roster, cluster_state: &ClusterState) -> Vec<Process> {
+    /// The `spares` that can take a role at once. The best have no shards, and a machine that has few roles.
+    pub(super) fn best_first(
+        &self,
+        mut spares: Vec<&Member>,
+        roster: &Roster,
+        cluster_state: &ClusterState,
+    ) -> Vec<Process> {
         let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
         let mut roles = BTreeMap::<_, usize>::new();
         cluster_state.pipeline().for_each(|it| *roles.entry(&it.machine).or_default() += 1);
-        let mut spares = shape::spares(roster, cluster_state);
         spares.retain(|member| !member.is_absent(timeout, now));
         spares.sort_by(|a, b| a.recent_load.total_cmp(&b.recent_load));
         spares.sort_by_cached_key(|&member| {

@@ -9,7 +9,7 @@
 //!
 //! - One makes all [`changes`] to the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
-//!   [`retired`] bounds what that leaves behind. The [`front`] changes without one. [`succession`] replaces coordinators, and [`upgrade`] raises the cluster version.
+//!   [`retired`] bounds what that leaves behind. The [`front`] changes without one, and so does a [`dismissal`]. [`succession`] replaces coordinators, and [`upgrade`] raises the cluster version.
 //! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](ledgerline_host::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
@@ -21,6 +21,7 @@ mod candidacy;
 mod changes;
 mod complaints;
 mod copies;
+mod dismissal;
 mod election;
 pub mod ending;
 mod formats;

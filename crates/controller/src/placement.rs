@@ -75,7 +75,7 @@ struct Drawbacks {
 
 impl Placement {
     pub fn of(generation: &Generation) -> Self {
-        let Generation { sequencer, proxies, resolvers, logs } = generation.clone();
+        let Generation { sequencer, proxies, resolvers, logs, .. } = generation.clone();
         Self { sequencer, proxies, resolvers, teams: logs.teams }
     }
 
@@ -262,7 +262,7 @@ enum Seat {
 
 /// The roles of each node.
 fn seats(generation: &Generation) -> BTreeMap<&Process, Vec<Seat>> {
-    let Generation { sequencer, proxies, resolvers, logs } = generation;
+    let Generation { sequencer, proxies, resolvers, logs, .. } = generation;
     let mut seats = BTreeMap::<_, Vec<_>>::new();
     let teams = logs.teams.iter().enumerate();
     let logs = teams.flat_map(|(team, logs)| logs.iter().map(move |it| (it, Seat::Log(team))));

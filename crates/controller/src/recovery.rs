@@ -260,7 +260,8 @@ impl Controller {
         if let Some(batch_id) = leap {
             self.append_empty(batch_id, ending.watermark, &logs, limit).await?;
         }
-        next.generation = Some(Generation { sequencer, proxies, resolvers, logs });
+        next.generation =
+            Some(Generation { sequencer, proxies, resolvers, logs, dismissed: Vec::new() });
         Ok((next, seal))
     }
 

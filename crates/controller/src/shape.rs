@@ -154,34 +154,39 @@ pub fn team_work(roster: &Roster, cluster_state: &ClusterState) -> f32 {
     cluster_state.generation.as_ref().and_then(work).unwrap_or(0.0)
 }
 
-pub fn is_well(roster: &Roster, configuration: &Configuration, member: &Member) -> bool {
+fn is_well(roster: &Roster, configuration: &Configuration, member: &Member) -> bool {
     roster.problem_to_avoid(member).is_none()
         && !member.is_draining(configuration)
         && roster.probations.blame_of(&member.process().machine) < Charge::Stuck.blame()
 }
 
-/// The nodes that have no role in the pipeline, and could take one.
+/// The nodes that have no role in the pipeline, and may be given one.
+pub fn unemployed<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Vec<&'a Member> {
+    let dismissed = cluster_state.generation.iter().flat_map(|generation| &generation.dismissed);
+    let taken = BTreeSet::from_iter(cluster_state.pipeline().chain(dismissed));
+    let is_free =
+        |it: &&Member| it.info.class != NodeClass::Storage && !taken.contains(it.process());
+    roster
+        .up()
+        .filter(is_free)
+        .filter(|it| is_well(roster, &cluster_state.configuration, it))
+        .collect()
+}
+
+/// Those of the [`unemployed`] that have the time for a role.
 pub fn spares<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Vec<&'a Member> {
-    let employed = BTreeSet::from_iter(cluster_state.pipeline());
     let mut busy = BTreeMap::<_, f32>::new();
     roster.up().for_each(|it| *busy.entry(it.report.cores).or_default() += it.recent_load);
     let has_core = |Member { report, recent_load, .. }: &Member| {
         let others = busy[&report.cores] - recent_load;
         report.cores.is_none_or(|cores| others <= SHARED_CORES_LOAD_MAX * cores.count as f32)
     };
-    let has_time = |member: &Member| {
+    let has_time = |member: &&Member| {
         has_core(member)
-            && match member.info.class {
-                NodeClass::Pipeline => true,
-                NodeClass::Any => member.recent_load < LOAD_OF_A_SPARE_MAX,
-                NodeClass::Storage => false,
-            }
+            && (member.info.class == NodeClass::Pipeline
+                || member.recent_load < LOAD_OF_A_SPARE_MAX)
     };
-    let is_well = |member| is_well(roster, &cluster_state.configuration, member);
-    roster
-        .up()
-        .filter(|it| !employed.contains(it.process()) && has_time(it) && is_well(it))
-        .collect()
+    unemployed(roster, cluster_state).into_iter().filter(has_time).collect()
 }
 
 /// See [`rounds::load_percent`].

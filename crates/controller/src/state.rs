@@ -19,6 +19,7 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
+    dismissal::LoneComplaint,
     election,
     paxos::{Deposed, Proposer},
     placement::Placement,
@@ -52,6 +53,8 @@ pub struct Controller {
     pub(super) news: Signal<u64>,
     /// Waiting to be judged.
     pub(super) complaint: Cell<Option<Complain>>,
+    /// The last proxy that may have been alone with its complaint.
+    pub(super) lone_complaint: RefCell<Option<LoneComplaint>>,
     pub(super) changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
     /// What the recovery under way is to make of the site's record.
     pub(super) site_change: RefCell<Option<SiteChange>>,
@@ -153,6 +156,7 @@ impl Controller {
             in_later_runs: RefCell::default(),
             news: Signal::default(),
             complaint: Cell::default(),
+            lone_complaint: RefCell::default(),
             changes: RefCell::default(),
             site_change: RefCell::default(),
             is_fenced: Cell::default(),

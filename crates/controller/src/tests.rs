@@ -304,6 +304,7 @@ fn proxies_follow_the_load_while_other_nodes_have_time() {
             resolvers: vec![ResolverPartition { begin: Key::new(), process: sequencer.clone() }],
             logs: logs(1),
             sequencer,
+            dismissed: Vec::new(),
         };
         let cluster_state = ClusterState {
             generation: Some(generation),
@@ -335,6 +336,7 @@ fn a_resolver_returns_to_the_sequencer_only_if_one_node_has_room_for_both() {
             proxies: vec![process(4, 4), process(5, 5)],
             resolvers: vec![partition(6), partition(7)],
             logs: logs(1),
+            dismissed: Vec::new(),
         });
         let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
         Shape::wanted(&roster, &cluster_state).resolvers
@@ -356,8 +358,13 @@ fn shape_after(present: [u32; 3], report: impl Fn(&mut NodeReport, u64, bool, u6
         roster.hear(heartbeat, Instant(Duration::from_secs(second)));
     }
     let Placement { sequencer, proxies, resolvers, teams } = placement;
-    let generation =
-        Some(Generation { sequencer, proxies, resolvers, logs: LogSet { teams, ..logs(1) } });
+    let generation = Some(Generation {
+        sequencer,
+        proxies,
+        resolvers,
+        logs: LogSet { teams, ..logs(1) },
+        dismissed: Vec::new(),
+    });
     let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
     let Shape { proxies, resolvers, teams } = Shape::wanted(&roster, &cluster_state);
     [proxies, resolvers, teams]
@@ -469,6 +476,7 @@ fn counts_wanted(roster: &Roster, present: [usize; 3], excluded: Vec<Process>) -
         proxies: nodes(present[0]).collect(),
         resolvers: nodes(present[1]).map(partition).collect(),
         logs: logs(present[2]),
+        dismissed: Vec::new(),
     });
     let excluded = excluded.into_iter().map(|it| it.machine).collect();
     let state = cluster_state(Configuration { excluded, ..Configuration::default() });
@@ -482,7 +490,8 @@ fn a_cluster_that_loses_machines_keeps_the_proxies_that_its_load_needs() {
     let two = Configuration { proxies: Some(2), ..Configuration::default() };
     let Placement { sequencer, proxies, resolvers, teams } = place(&roster(30, 15), two).unwrap();
     let logs = LogSet { teams, ..logs(1) };
-    let generation = Some(Generation { sequencer, proxies, resolvers, logs });
+    let generation =
+        Some(Generation { sequencer, proxies, resolvers, logs, dismissed: Vec::new() });
     let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
     let proxies_with = |nodes| {
         let mut roster = Roster::default();
@@ -567,7 +576,13 @@ fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
     };
     for sequencer in ends {
         let (proxies, resolvers) = Default::default();
-        let generation = Some(Generation { sequencer, proxies, resolvers, logs: logs(1) });
+        let generation = Some(Generation {
+            sequencer,
+            proxies,
+            resolvers,
+            logs: logs(1),
+            dismissed: Vec::new(),
+        });
         let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
         let problems = problems(&roster, &cluster_state, &process(0, 0).address, &limits);
         assert!(problems.keys().eq([&process(4, 4).address]));

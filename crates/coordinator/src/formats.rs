@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_host::formats::{
-    cluster_state::{AdditionsLayout, ClusterStateLayout},
+    cluster_state::{AdditionsLayout, ClusterStateLayout, FirstAdditionsLayout},
     lineage::{FoundingLayout, LoadFounding, SixthFoundingLayout},
 };
 use ledgerline_protocol::{
@@ -19,11 +19,23 @@ use crate::acceptor::Register;
 const BASE_VERSION: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
-pub struct RegisterLayout {
+pub struct RegisterLayout<A = AdditionsLayout> {
     base: BaseRegisterLayout,
-    appointment: AdditionsLayout,
-    accepted_state: AdditionsLayout,
+    appointment: A,
+    accepted_state: A,
     tenures: Vec<TenureLayout>,
+}
+
+impl<A: Into<AdditionsLayout>> RegisterLayout<A> {
+    fn load(self) -> Option<Register> {
+        let mut register = self.base.load()?;
+        self.appointment.into().add_to(Arc::make_mut(&mut register.appointment));
+        self.accepted_state.into().add_to(Arc::make_mut(&mut register.accepted.cluster_state));
+        let load = |TenureLayout { number, boot }| Tenure { number, boot: BootId(boot) };
+        register.tenures = self.tenures.into_iter().map(load).collect();
+        (register.tenures.len() == register.appointment.coordinators.members.len())
+            .then_some(register)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +72,7 @@ impl<F: LoadFounding> BaseRegisterLayout<F> {
 
 impl Stored for Register {
     const NAME: &'static str = "register";
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
     type Layout = RegisterLayout;
 
     fn to_layout(&self) -> RegisterLayout {
@@ -79,13 +91,7 @@ impl Stored for Register {
     }
 
     fn from_layout(layout: RegisterLayout) -> Option<Self> {
-        let mut register = layout.base.load()?;
-        layout.appointment.add_to(Arc::make_mut(&mut register.appointment));
-        layout.accepted_state.add_to(Arc::make_mut(&mut register.accepted.cluster_state));
-        let load = |TenureLayout { number, boot }| Tenure { number, boot: BootId(boot) };
-        register.tenures = layout.tenures.into_iter().map(load).collect();
-        (register.tenures.len() == register.appointment.coordinators.members.len())
-            .then_some(register)
+        layout.load()
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
@@ -94,6 +100,7 @@ impl Stored for Register {
                 codec::decode(layout).ok().and_then(BaseRegisterLayout::<SixthFoundingLayout>::load)
             }
             BASE_VERSION => codec::decode(layout).ok().and_then(<BaseRegisterLayout>::load),
+            8 => codec::decode(layout).ok().and_then(RegisterLayout::<FirstAdditionsLayout>::load),
             _ => return None,
         };
         Some(register.ok_or(FormatError::Malformed { name: Self::NAME, version }))

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Descent, Generation, GenerationId, Machine, Version, View,
+    Address, ClusterState, Descent, Generation, GenerationId, Machine, Process, Version, View,
     messages::{
         control::Directives,
         coordinator::{AskCoordinator, Question},
@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     tenants::Rights,
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Instant, Runtime, Signal};
+use ledgerline_runtime::{Instant, Runtime, Signal, race};
 
 use crate::{
     Histogram, Metrics, Settings,
@@ -175,6 +175,13 @@ impl Host {
             (cluster_state.ordinal() > generation.ordinal).then_some(())
         })
         .await;
+    }
+
+    /// Ends once the node knows that `process` has no more part in the generation, or that a later one is chosen.
+    pub async fn dismissed_or_superseded(&self, process: &Process, generation: GenerationId) {
+        let dismissed =
+            self.wait_for_generation(generation, |it| it.dismissed.contains(process).then_some(()));
+        race(dismissed, self.superseded(generation)).await;
     }
 
     /// Runs `work`, and records how long it took in one of the node's `metrics.stages`.

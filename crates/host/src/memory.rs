@@ -103,6 +103,7 @@ mod tests {
             proxies: vec![process("a:1")],
             resolvers: vec![ResolverPartition { begin: Key::new(), process: process("a:1") }],
             logs: logs("b:1"),
+            dismissed: Vec::new(),
         });
         let state = ClusterState {
             generation,

@@ -297,8 +297,8 @@ impl fmt::Display for GenerationId {
     }
 }
 
-/// One commit pipeline. When any part of it fails, a recovery replaces all of it. Its proxies and
-/// resolvers also change with the load, without one.
+/// One commit pipeline. When its sequencer or a log fails, a recovery replaces it. Its proxies and
+/// resolvers change without one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation {
     pub sequencer: Process,
@@ -309,6 +309,9 @@ pub struct Generation {
     #[serde(deserialize_with = "at_least_one")]
     pub resolvers: Vec<ResolverPartition>,
     pub logs: LogSet,
+    /// The processes that have lost their roles for a fault. None gets another in this generation, so
+    /// nobody need wait for one, and whatever comes from one is known to be late.
+    pub dismissed: Vec<Process>,
 }
 
 impl Generation {
@@ -473,6 +476,7 @@ mod tests {
                 opening: BatchId::ORIGIN,
                 teams: vec![vec![process.clone(); COPIES]],
             },
+            dismissed: Vec::new(),
         };
         let decodes_after = |change: fn(&mut Generation)| {
             let mut generation = whole.clone();

@@ -160,7 +160,8 @@ impl Proxy {
             match race(rounds, upkeep).await {}
         };
         let failed = self.failed.wait_until(|failed| *failed);
-        race(seldom(race(self.host.superseded(self.id()), failed)), work).await;
+        let over = self.host.dismissed_or_superseded(&self.host.info.process, self.id());
+        race(seldom(race(over, failed)), work).await;
         self.failed.set(true);
         self.clear_admission_queues();
         let lines = [&self.readers, &self.confirming_readers].into_iter();
@@ -276,7 +277,8 @@ impl Proxy {
             let (complainer, accused) = (self.complainer.clone(), accused.address().clone());
             tracing::debug!(generation = %self.id(), %accused, symptom, "proxy has failed");
             self.tasks.spawn(async move {
-                let over = complainer.host.superseded(complainer.generation);
+                let Complainer { host, generation } = &complainer;
+                let over = host.dismissed_or_superseded(&host.info.process, *generation);
                 race(over, async { match complainer.repeat(&accused, &symptom).await {} }).await;
             });
         }

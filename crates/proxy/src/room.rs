@@ -87,10 +87,17 @@ impl Proxy {
             let parts = PayloadRoom::known_to(&self.host).parts_for(bytes);
             let turn = self.borrowable.clone().acquire_many_owned(parts.min(PARTS_OF_A_PROXY_MAX));
             let turn = turn.await.expect("it is never closed");
-            let mut loan = self.sequencer.stream(&BorrowRoom { generation, bytes });
+            let borrow = |bytes| {
+                self.sequencer.stream(&BorrowRoom {
+                    generation,
+                    proxy: self.host.info.process.clone(),
+                    bytes,
+                })
+            };
+            let mut loan = borrow(bytes);
             let recall = async {
                 self.host.runtime.sleep(RECALL_INTERVAL).await;
-                let recall = || self.sequencer.stream(&BorrowRoom { generation, bytes: 0 });
+                let recall = || borrow(0);
                 let _recall = (!self.is_slow.get()).then(recall);
                 pending().await
             };

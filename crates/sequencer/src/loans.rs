@@ -3,9 +3,9 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_host::payload_room::{PARTS, PayloadRoom, RECALL_INTERVAL};
-use ledgerline_protocol::messages::sequencer::BorrowRoom;
+use ledgerline_protocol::{Process, messages::sequencer::BorrowRoom};
 use ledgerline_rpc::Feed;
-use ledgerline_runtime::{Signal, provoke};
+use ledgerline_runtime::{Signal, provoke, race};
 use tokio::sync::Semaphore;
 
 use super::Sequencer;
@@ -27,7 +27,7 @@ impl Default for Loans {
 }
 
 impl Sequencer {
-    pub fn on_borrow_room(self: &Rc<Self>, bytes: usize, feed: Feed<BorrowRoom>) {
+    pub fn on_borrow_room(self: &Rc<Self>, proxy: Process, bytes: usize, feed: Feed<BorrowRoom>) {
         if bytes == 0 {
             return self.tasks.spawn(self.clone().recall_loans(feed));
         }
@@ -45,6 +45,7 @@ impl Sequencer {
                     this.loans.recallers.wait_until(|count| *count > 0).await;
                 }
             };
+            let used = race(this.host.dismissed_or_superseded(&proxy, this.generation()), used);
             _ = this.host.runtime.timeout(LOAN_TIME_MAX, feed.while_open(used)).await;
         });
     }

@@ -78,7 +78,7 @@ impl Commits {
         let proxy_lost = async {
             let silent = async || {
                 loop {
-                    self.pipeline.server_lost(proxies.term, proxy).await;
+                    self.pipeline.server_lost(&proxies, proxy).await;
                     let before = proxy.peer.signs_of_life();
                     self.runtime().sleep_patiently(LARGE_SILENCE_MAX).await;
                     if proxy.peer.signs_of_life() == before {
@@ -88,9 +88,9 @@ impl Commits {
             };
             // What few commits need is boxed, here and below, so that the others' futures are small.
             if is_large {
-                Box::pin(race(self.pipeline.generation_after(proxies.term), silent())).await;
+                Box::pin(race(self.pipeline.role_ended(&proxies, proxy), silent())).await;
             } else {
-                self.pipeline.server_lost(proxies.term, proxy).await;
+                self.pipeline.server_lost(&proxies, proxy).await;
             }
             probe("client: a commit's proxy stayed silent");
             None

@@ -73,8 +73,9 @@ pub(super) struct Proxies {
 
 /// The routes into one generation's pipeline.
 struct Routes {
-    /// The cluster state's proxies and resolvers, which change with the load.
+    /// The cluster state's proxies and resolvers, which change within a generation.
     source: (Vec<Process>, Vec<ResolverPartition>),
+    dismissed: Vec<Process>,
     proxies: Vec<Arc<Server>>,
     /// Other nodes, which pass requests on.
     relays: Vec<Arc<Server>>,
@@ -165,7 +166,9 @@ impl Pipeline {
         let term = (site.map_or(0, |site| site.epoch + 1), generation.id().ordinal);
         let source = (generation.proxies.clone(), generation.resolvers.clone());
         let is_known = |known: &Arc<Proxies>| {
-            known.term > term || known.term == term && known.routes.source == source
+            let is_same =
+                known.routes.source == source && known.routes.dismissed == generation.dismissed;
+            known.term > term || known.term == term && is_same
         };
         if self.state.read(|state| state.proxies.iter().any(is_known)) {
             return;
@@ -176,6 +179,7 @@ impl Pipeline {
             view.cluster_state.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
         let routes = Routes {
             source,
+            dismissed: generation.dismissed.clone(),
             proxies: self.servers_at(proxies()),
             relays: self.servers_at(relays),
             resolvers: (generation.resolvers.iter())
@@ -268,9 +272,14 @@ impl Pipeline {
         self.state.wait_until(|state| state.is_past(term)).await;
     }
 
-    /// Ends when an answer from `server`, of the generation `term`, can no longer be counted on.
-    pub async fn server_lost(&self, term: Term, server: &Server) {
-        self.state.wait_until(|state| state.is_past(term) || server.is_cut_off()).await;
+    /// Ends once `server`, one of `known`, is dismissed, or its generation is over.
+    pub async fn role_ended(&self, known: &Proxies, server: &Server) {
+        self.state.wait_until(|state| state.has_ended_role(known, server)).await;
+    }
+
+    /// Ends when an answer from `server`, one of `known`, can no longer be counted on.
+    pub async fn server_lost(&self, known: &Proxies, server: &Server) {
+        self.state.wait_until(|it| it.has_ended_role(known, server) || server.is_cut_off()).await;
     }
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded. The request
@@ -350,6 +359,17 @@ impl Pipeline {
 impl State {
     fn is_past(&self, term: Term) -> bool {
         self.proxies.as_ref().is_some_and(|proxies| proxies.term > term) || self.is_broken
+    }
+
+    fn has_ended_role(&self, known: &Proxies, server: &Server) -> bool {
+        // Routes list nobody who was dismissed before them, and a later boot may have the same address.
+        let (proxies, resolvers) = &known.routes.source;
+        let is_server = |process: &Process| {
+            process.address == *server.peer.address()
+                && (proxies.contains(process) || resolvers.iter().any(|it| it.process == *process))
+        };
+        let newer = self.proxies.iter().filter(|it| !Arc::ptr_eq(&it.routes, &known.routes));
+        self.is_past(known.term) || newer.flat_map(|it| &it.routes.dismissed).any(is_server)
     }
 
     fn check_welcome(&self) -> Result<()> {

@@ -62,7 +62,7 @@ pub(super) async fn await_turn(
             let mut stream = resolver.peer.stream(&request);
             // A link is watched only while a request is out on it.
             let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
-            let lost = pipeline.server_lost(proxies.term, resolver).map(|()| None);
+            let lost = pipeline.server_lost(&proxies, resolver).map(|()| None);
             if let Ok(called) = race(stream.next().map(Some), lost).await? {
                 version = version.max(called);
                 streams.push(stream);

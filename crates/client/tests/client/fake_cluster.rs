@@ -350,6 +350,7 @@ impl World {
                     process: process(0),
                 }],
                 logs,
+                dismissed: Vec::new(),
             }),
         };
         View {

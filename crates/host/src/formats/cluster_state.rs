@@ -110,23 +110,38 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
     }
 }
 
-/// What version 8 of those formats has added to a cluster state. While it is empty, version 7 is written.
+/// What later versions of those formats have added to a cluster state.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct AdditionsLayout {
+    first: FirstAdditionsLayout,
+    dismissed: Vec<ProcessLayout>,
+}
+
+/// Those of version 8.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct FirstAdditionsLayout {
     /// Each run's first generation, and the batch after which it began.
     runs: Vec<(GenerationIdLayout, BatchIdLayout)>,
     shared_zones: Vec<(String, String)>,
     recovered_at_micros: u64,
 }
 
+impl From<FirstAdditionsLayout> for AdditionsLayout {
+    fn from(first: FirstAdditionsLayout) -> Self {
+        Self { first, dismissed: Vec::new() }
+    }
+}
+
 impl From<&ClusterState> for AdditionsLayout {
-    fn from(ClusterState { runs, shared_zones, recovered_at_micros, .. }: &ClusterState) -> Self {
+    fn from(state: &ClusterState) -> Self {
+        let ClusterState { runs, shared_zones, recovered_at_micros, generation, .. } = state;
         let names = |(machine, zone): (&Machine, &Zone)| (machine.to_string(), zone.to_string());
-        Self {
+        let first = FirstAdditionsLayout {
             runs: runs.iter().map(|run| (run.first_generation.into(), run.after.into())).collect(),
             shared_zones: shared_zones.iter().map(names).collect(),
             recovered_at_micros: *recovered_at_micros,
-        }
+        };
+        Self { first, dismissed: convert_all(generation.iter().flat_map(|it| &it.dismissed)) }
     }
 }
 
@@ -136,13 +151,16 @@ impl AdditionsLayout {
     }
 
     pub fn add_to(self, state: &mut ClusterState) {
-        let Self { runs, shared_zones, recovered_at_micros } = self;
+        let FirstAdditionsLayout { runs, shared_zones, recovered_at_micros } = self.first;
         state.recovered_at_micros = recovered_at_micros;
         for (generation, after) in runs {
             state.runs.push(Run { first_generation: generation.into(), after: after.into() });
         }
         for (machine, zone) in shared_zones {
             state.shared_zones.insert(Machine::new(machine), Zone::new(zone));
+        }
+        if let Some(generation) = &mut state.generation {
+            generation.dismissed = convert_all(self.dismissed);
         }
     }
 }
@@ -209,7 +227,7 @@ struct GenerationLayout {
 }
 
 impl From<&Generation> for GenerationLayout {
-    fn from(Generation { sequencer, proxies, resolvers, logs }: &Generation) -> Self {
+    fn from(Generation { sequencer, proxies, resolvers, logs, dismissed: _ }: &Generation) -> Self {
         let resolver = |ResolverPartition { begin, process }: &ResolverPartition| {
             (begin.clone(), process.into())
         };
@@ -234,6 +252,7 @@ impl GenerationLayout {
             proxies: non_empty(convert_all(proxies))?,
             resolvers: non_empty(resolvers.into_iter().map(resolver).collect())?,
             logs: logs.load()?,
+            dismissed: Vec::new(),
         })
     }
 }
@@ -276,7 +295,7 @@ impl LogSetLayout {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct ProcessLayout {
     address: String,
     machine: String,

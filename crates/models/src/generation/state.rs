@@ -148,6 +148,7 @@ impl State {
             proxies: Vec::new(),
             resolvers: Vec::new(),
             logs,
+            dismissed: Vec::new(),
         });
         ClusterState { retired, generation, ..first_cluster_state(Vec::new()) }
     }

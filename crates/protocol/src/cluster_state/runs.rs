@@ -131,7 +131,8 @@ mod tests {
             let logs = LogSet { generation, predecessor, first, opening, teams };
             let (address, machine) = (Address::new("a:1"), Machine::new("a"));
             let sequencer = Process { address, machine, boot: BootId(1) };
-            state.generation = Some(Generation { sequencer, proxies, resolvers, logs });
+            state.generation =
+                Some(Generation { sequencer, proxies, resolvers, logs, dismissed: Vec::new() });
         }
         state
     }

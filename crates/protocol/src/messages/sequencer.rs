@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{log::PayloadId, proxy::Abort};
 use crate::{
-    Address, BatchId, GenerationId, Version,
+    Address, BatchId, GenerationId, Process, Version,
     routing::{Routing, RoutingId},
 };
 
@@ -57,6 +57,8 @@ pub enum Dropped {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BorrowRoom {
     pub generation: GenerationId,
+    /// Its loans end when it is dismissed.
+    pub proxy: Process,
     pub bytes: usize,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_host::formats::{
-    cluster_state::{AdditionsLayout, ClusterStateLayout},
+    cluster_state::{AdditionsLayout, ClusterStateLayout, FirstAdditionsLayout},
     ids::{BatchIdLayout, GenerationIdLayout},
     lineage::{FoundingLayout, LoadFounding, SixthFoundingLayout},
 };
@@ -58,7 +58,7 @@ impl<F: LoadFounding> BaseIdentityLayout<F> {
 
 impl Stored for Identity {
     const NAME: &'static str = "identity";
-    const VERSION: u8 = 8;
+    const VERSION: u8 = 9;
     type Layout = IdentityLayout;
 
     fn to_layout(&self) -> IdentityLayout {
@@ -110,6 +110,9 @@ impl Stored for Identity {
         let identity = match version {
             6 => codec::decode(layout).ok().and_then(load),
             BASE_VERSION => codec::decode(layout).ok().and_then(<BaseIdentityLayout>::load),
+            8 => codec::decode(layout).ok().and_then(|(base, first): (_, FirstAdditionsLayout)| {
+                Self::from_layout(IdentityLayout { base, additions: first.into() })
+            }),
             _ => return None,
         };
         Some(identity.ok_or(FormatError::Malformed { name: Self::NAME, version }))
@@ -146,7 +149,7 @@ pub struct OvertakenByLayout {
 
 impl Stored for OvertakenBy {
     const NAME: &'static str = "overtaken";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Layout = OvertakenByLayout;
 
     fn to_layout(&self) -> OvertakenByLayout {
@@ -157,5 +160,13 @@ impl Stored for OvertakenBy {
         let mut state = state.load()?;
         additions.add_to(&mut state);
         Some(Self(Arc::new(state)))
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        let load = |(state, first): (_, FirstAdditionsLayout)| {
+            Self::from_layout(OvertakenByLayout { state, additions: first.into() })
+        };
+        let malformed = FormatError::Malformed { name: Self::NAME, version };
+        (version == 1).then(|| codec::decode(layout).ok().and_then(load).ok_or(malformed))
     }
 }

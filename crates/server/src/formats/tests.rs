@@ -248,6 +248,7 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
             proxies: vec![process(10)],
             resolvers: vec![ResolverPartition { begin: "k".into(), process: process(11) }],
             logs: log_set(2),
+            dismissed: vec![process(12)],
         }),
         runs: vec![Run { first_generation: generation_id(2), after: batch_id(35) }],
         shared_zones: [(Machine::new("m7"), Zone::new("z7"))].into(),
@@ -286,6 +287,7 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
     let mut expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
     expected.configuration.locks.0.clear();
     expected.configuration.site = None;
+    expected.generation.as_mut().unwrap().dismissed.clear();
     (expected.runs, expected.shared_zones, expected.recovered_at_micros) = Default::default();
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
 }

@@ -57,11 +57,14 @@ impl Pipelines {
                 let has_new_role = proxy_place.is_some() && current.proxy.is_none()
                     || is_resolver && current.resolver.is_none();
                 let is_same = current.generation == Some(generation.id());
-                (cluster_state.ordinal() > current.ordinal() || is_same && has_new_role)
-                    .then(|| (generation.clone(), cluster_state.revision, is_same))
+                let is_dismissed = (current.proxy.is_some() || current.resolver.is_some())
+                    && generation.dismissed.contains(&self.host.info.process);
+                (cluster_state.ordinal() > current.ordinal()
+                    || is_same && (has_new_role || is_dismissed))
+                    .then(|| (generation.clone(), cluster_state.revision, is_same && !is_dismissed))
             });
-            let (generation, revision, is_same) = news.await;
-            let running = if is_same { Pipeline::clone(&current) } else { Pipeline::default() };
+            let (generation, revision, keeps_roles) = news.await;
+            let running = if keeps_roles { Pipeline::clone(&current) } else { Pipeline::default() };
             self.current.set(Rc::new(self.start_roles(running, &generation, revision)));
         }
     }
@@ -76,8 +79,8 @@ impl Pipelines {
         (place, generation.resolvers.iter().any(|partition| self.is_own(&partition.process)))
     }
 
-    /// Adds to the `running` roles. A role that has been taken away runs until its generation ends: a
-    /// resolver still checks old reads, and a proxy serves the clients that have not heard.
+    /// Adds to the `running` roles. Unless the node is dismissed, a role that has been taken away runs until its
+    /// generation ends: a resolver still checks old reads, and a proxy serves the clients that have not heard.
     fn start_roles(&self, running: Pipeline, generation: &Generation, revision: u64) -> Pipeline {
         let Pipeline { sequencer, proxy, resolver, tasks, .. } = running;
         let (host, scope) = (&self.host, tasks.unwrap_or_else(|| self.tasks.scope().into()));

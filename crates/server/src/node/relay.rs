@@ -6,13 +6,16 @@
 
 use std::rc::Rc;
 
-use ledgerline_protocol::messages::{
-    Call,
-    proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
+use ledgerline_protocol::{
+    Generation, GenerationId, Process,
+    messages::{
+        Call,
+        proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
+    },
 };
 use ledgerline_proxy::{permitted, validate};
 use ledgerline_rpc::{Peer, Responder, RpcError};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, race};
 
 use super::state::Node;
 
@@ -84,7 +87,7 @@ impl Node {
         request: R,
         reply: Responder<R>,
     ) -> Option<impl Future<Output = ()> + use<R>> {
-        let Some(proxy) = self.proxy_to_relay_to(ordinal) else {
+        let Some((proxy, process, generation)) = self.proxy_to_relay_to(ordinal) else {
             reply.send(&R::UNAVAILABLE);
             return None;
         };
@@ -96,8 +99,15 @@ impl Node {
             }
         };
         probe("node: relayed a request to a proxy");
+        let host = self.host.clone();
         Some(async move {
-            match answer.await {
+            // The client does not know which proxy it waits for.
+            let is_dismissed = |it: &Generation| it.dismissed.contains(&process).then_some(());
+            let dismissed = async {
+                host.wait_for_generation(generation, is_dismissed).await;
+                Err(RpcError::Lost)
+            };
+            match race(answer, dismissed).await {
                 Ok(answer) => reply.send(&answer),
                 Err(RpcError::NotSent(_)) => reply.send(&R::UNAVAILABLE),
                 Err(RpcError::Lost | RpcError::Refused(_) | RpcError::Denied(_)) => drop(reply),
@@ -108,16 +118,16 @@ impl Node {
     /// The proxy to relay to, if this node should. Only a client that knows the current generation
     /// can have meant this node as a relay. A proxy that has restarted does not relay, so no
     /// request goes round in a circle.
-    fn proxy_to_relay_to(&self, ordinal: u64) -> Option<Peer> {
+    fn proxy_to_relay_to(&self, ordinal: u64) -> Option<(Peer, Process, GenerationId)> {
         let cluster_state =
             self.host.cluster_state().filter(|cluster_state| cluster_state.ordinal() == ordinal)?;
-        let proxies = &cluster_state.generation.as_ref()?.proxies;
+        let generation @ Generation { proxies, .. } = cluster_state.generation.as_ref()?;
         if proxies.iter().any(|proxy| proxy.address == *self.host.address()) {
             return None;
         }
         let proxy = proxies.get(self.host.runtime.random_below(proxies.len()))?;
         let peer = self.relay_rpc.peer(&proxy.address);
         let peer = peer.fallback(&self.host.rpc).unwrap_or(peer);
-        Some(peer).filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
+        (peer.unsent_bytes() < UNSENT_BYTES_MAX).then(|| (peer, proxy.clone(), generation.id()))
     }
 }

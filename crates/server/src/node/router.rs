@@ -122,9 +122,12 @@ impl Node {
             Order::TAG => incoming.call().map(|(order, reply): (Order, _)| {
                 self.pipeline.with_role(order.generation, role, |s| s.on_order(order, reply))
             }),
-            BorrowRoom::TAG => incoming.stream().map(|(BorrowRoom { generation, bytes }, feed)| {
-                self.pipeline.with_role(generation, role, move |s| s.on_borrow_room(bytes, feed))
-            }),
+            BorrowRoom::TAG => {
+                incoming.stream().map(|(BorrowRoom { generation, proxy, bytes }, feed)| {
+                    self.pipeline
+                        .with_role(generation, role, move |s| s.on_borrow_room(proxy, bytes, feed))
+                })
+            }
             GetWatermark::TAG => incoming.call().map(|(GetWatermark { generation }, reply)| {
                 self.pipeline.with_role(generation, role, |s| s.on_get_watermark(reply))
             }),

@@ -1,12 +1,19 @@
 //! A failure moves only the roles that it has struck, and a change of load moves none.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
-use ledgerline_protocol::{Address, Generation, Process, status::NodeClass};
-use ledgerline_sim::{faults::Misbehaviour, scenario::Scenario, story::Story};
+use futures::future::join_all;
+use ledgerline_client::{Database, Error, Transaction};
+use ledgerline_protocol::{Address, Generation, Process, Trust, status::NodeClass};
+use ledgerline_sim::{
+    cluster::{Cluster, Machine},
+    faults::Misbehaviour,
+    scenario::Scenario,
+    story::Story,
+};
 use ledgerline_stories::{
-    SECOND,
-    inspect::{machine_at, view},
+    SECOND, application,
+    inspect::{links_between, machine_at, view},
     stage,
 };
 
@@ -68,4 +75,206 @@ fn a_recovery_moves_only_the_roles_that_have_failed_and_none_moves_back() {
             }
         });
     }
+}
+
+/// Clients that each add one to a counter of their own, again and again.
+struct Counting {
+    databases: Vec<Database>,
+    counts: Vec<Cell<u64>>,
+    /// The longest that each has waited for a commit.
+    waits: Vec<Cell<Duration>>,
+}
+
+impl Counting {
+    const CLIENTS: usize = 16;
+
+    /// Runs `incident` under this load, and checks that each commit was applied once. Returns the clients'
+    /// longest waits, the shortest first.
+    async fn through(cluster: &Cluster, incident: impl Future<Output = ()>) -> Vec<Duration> {
+        Self::by(cluster, || application(cluster), incident).await
+    }
+
+    async fn by(
+        cluster: &Cluster,
+        connect: impl Fn() -> Database,
+        incident: impl Future<Output = ()>,
+    ) -> Vec<Duration> {
+        let this = Self {
+            databases: (0..Self::CLIENTS).map(|_| connect()).collect(),
+            counts: vec![Cell::default(); Self::CLIENTS],
+            waits: vec![Cell::default(); Self::CLIENTS],
+        };
+        let is_over = Cell::new(false);
+        let work = async |client: usize| {
+            while !is_over.get() {
+                this.add_one(cluster, client).await;
+            }
+        };
+        let play = async {
+            cluster.sleep(SECOND).await;
+            this.waits.iter().for_each(|wait| wait.set(Duration::ZERO));
+            incident.await;
+            is_over.set(true);
+        };
+        futures::join!(play, join_all((0..Self::CLIENTS).map(work)));
+        // What a frozen proxy still had arrives meanwhile.
+        cluster.sleep(SECOND).await;
+        for (client, database) in this.databases.iter().enumerate() {
+            let read = async |tx: Transaction| tx.get(Self::key(client)).await;
+            let stored = database.run(read).await.unwrap().unwrap();
+            let stored = u64::from_le_bytes(stored[..].try_into().unwrap());
+            assert_eq!(stored, this.counts[client].get(), "a commit was lost or repeated");
+        }
+        let mut waits = Vec::from_iter(this.waits.iter().map(Cell::get));
+        waits.sort();
+        waits
+    }
+
+    fn key(client: usize) -> [u8; 1] {
+        [(client * 15) as u8]
+    }
+
+    async fn add_one(&self, cluster: &Cluster, client: usize) {
+        let began = cluster.timeline().now();
+        let add = async |tx: Transaction| {
+            tx.add(Self::key(client), 1);
+            Ok::<_, Error>(())
+        };
+        self.databases[client].run(add).await.unwrap();
+        self.counts[client].update(|count| count + 1);
+        self.waits[client].update(|wait| wait.max(cluster.timeline().now() - began));
+        cluster.sleep(SECOND / 100).await;
+    }
+}
+
+/// Strikes one role of a wide cluster, which must be dismissed with no recovery. Returns the clients' waits.
+fn strike(
+    victim: fn(&Generation) -> &Process,
+    fault: fn(&Cluster, &Generation, &Machine) -> Misbehaviour,
+) -> Vec<Duration> {
+    let waits = Rc::new(Cell::new(Vec::new()));
+    let measured = waits.clone();
+    stage(with_pipeline(22), async move |cluster, story| {
+        let before = generation(story);
+        let failed = victim(&before).clone();
+        let machine = machine_at(cluster, &failed.address);
+        let incident = async {
+            let replaced = async {
+                cluster.sleep(3 * SECOND).await;
+                assert_eq!(generation(story).dismissed, std::slice::from_ref(&failed));
+            };
+            fault(cluster, &before, &machine).during(cluster, &machine, replaced).await;
+            cluster.sleep(5 * SECOND).await;
+        };
+        measured.set(Counting::through(cluster, incident).await);
+        let after = generation(story);
+        assert_eq!(after.id(), before.id(), "there was a recovery");
+        assert_eq!(losers(&before, &after), [failed.address]);
+    });
+    waits.take()
+}
+
+fn cut_off_from<'a>(
+    cluster: &Cluster,
+    machine: &Machine,
+    others: impl IntoIterator<Item = &'a Process>,
+) -> Misbehaviour {
+    let others = others.into_iter().map(|it| machine_at(cluster, &it.address).id);
+    Misbehaviour::Cut(links_between(machine, others))
+}
+
+fn isolated(cluster: &Cluster, machine: &Machine) -> Misbehaviour {
+    Misbehaviour::Cut(links_between(machine, cluster.machines().iter().map(|it| it.id)))
+}
+
+/// Most clients must notice nothing, and the others wait for no longer than `limit`.
+fn check_waits(waits: &[Duration], limit: Duration) {
+    assert!(waits[waits.len() / 2] < SECOND / 10 && waits[waits.len() - 1] < limit, "{waits:?}");
+}
+
+#[test]
+fn a_dead_proxy_is_replaced_with_no_recovery_and_nobody_waits() {
+    check_waits(&strike(|it| &it.proxies[0], |_, _, _| Misbehaviour::Crash), SECOND / 10);
+}
+
+#[test]
+fn a_frozen_proxy_is_replaced_with_no_recovery_and_delays_only_its_own_clients() {
+    for fault in
+        [|_: &_, _: &_, _: &_| Misbehaviour::Pause, |_: &_, _: &_, _: &_| Misbehaviour::PowerCut]
+    {
+        check_waits(&strike(|it| &it.proxies[0], fault), SECOND * 3 / 2);
+    }
+}
+
+/// Clients still reach it, so only its dismissal tells them to go elsewhere.
+#[test]
+fn a_proxy_that_is_cut_off_is_replaced_with_no_recovery_and_delays_only_its_own_clients() {
+    let faults: [fn(&Cluster, &Generation, &Machine) -> Misbehaviour; 3] = [
+        |cluster, _, machine| isolated(cluster, machine),
+        |cluster, generation, machine| cut_off_from(cluster, machine, [&generation.sequencer]),
+        |cluster, it, machine| cut_off_from(cluster, machine, it.logs.teams.iter().flatten()),
+    ];
+    for fault in faults {
+        check_waits(&strike(|it| &it.proxies[0], fault), SECOND * 5 / 2);
+    }
+}
+
+/// Idle batches still commit, so each proxy by itself looks like the one to dismiss.
+#[test]
+fn a_sequencer_that_no_proxy_reaches_is_replaced() {
+    stage(with_pipeline(22), async |cluster, story| {
+        let before = generation(story);
+        let machine = machine_at(cluster, &before.sequencer.address);
+        let fault = cut_off_from(cluster, &machine, &before.proxies);
+        let incident = fault.during(cluster, &machine, cluster.sleep(6 * SECOND));
+        let waits = Counting::through(cluster, incident).await;
+        assert!(waits.iter().all(|&wait| wait < 3 * SECOND), "{waits:?}");
+        assert_ne!(generation(story).sequencer, before.sequencer);
+    });
+}
+
+/// Two nodes are spare, and the last failure finds none.
+#[test]
+fn a_dismissed_process_gets_no_role_again_until_a_recovery() {
+    let mut scenario = with_pipeline(20);
+    scenario.machines[..6].fill(vec![NodeClass::Storage]);
+    stage(scenario, async |cluster, story| {
+        let first = generation(story);
+        let freeze_a_proxy = async || {
+            let machine = machine_at(cluster, &generation(story).proxies[0].address);
+            Misbehaviour::Pause.during(cluster, &machine, cluster.sleep(2 * SECOND)).await;
+            cluster.sleep(6 * SECOND).await;
+        };
+        let incident = async {
+            for dismissals in 1..=2 {
+                freeze_a_proxy().await;
+                let now = generation(story);
+                assert_eq!((now.id(), now.dismissed.len()), (first.id(), dismissals));
+            }
+            freeze_a_proxy().await;
+        };
+        Counting::through(cluster, incident).await;
+        let last = generation(story);
+        assert!(last.id() != first.id(), "a dismissed process was recruited again");
+        assert_eq!((last.proxies.len(), last.dismissed.len()), (first.proxies.len(), 0));
+    });
+}
+
+/// It asks a coordinator to pass its commits on, and cannot see which proxy has them.
+#[test]
+fn a_client_behind_a_relay_does_not_wait_for_a_dismissed_proxy() {
+    stage(with_pipeline(22), async |cluster, story| {
+        let (before, host) = (generation(story), cluster.network.add_machine());
+        let proxies =
+            Vec::from_iter(before.proxies.iter().map(|it| machine_at(cluster, &it.address)));
+        proxies.iter().for_each(|proxy| cluster.network.cut(&links_between(proxy, [host])));
+        let connect = || cluster.connect(&cluster.director, host, Trust::Client);
+        let incident = async {
+            cluster.sleep(2 * SECOND).await;
+            Misbehaviour::Pause.during(cluster, &proxies[0], cluster.sleep(5 * SECOND)).await;
+        };
+        let waits = Counting::by(cluster, connect, incident).await;
+        assert!(waits.iter().all(|&wait| wait < 3 * SECOND), "{waits:?}");
+        assert_eq!(generation(story).id(), before.id(), "there was a recovery");
+    });
 }
