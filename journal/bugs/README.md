@@ -523,6 +523,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | fixed |
 | [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarted while its primary was down served reads, but its metrics called it unavailable | fixed |
 | [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | fixed |
+| [revived-run-erases-successors](revived-run-erases-successors.md) | Nodes that booted beside a revived run could read its shard map, and erase the cluster's data | fixed |
 | [revived-run-refuses-successors](revived-run-refuses-successors.md) | A revived run's controller made the cluster's own coordinators exit, and went on serving old data | fixed |
 | [check-misses-headers](check-misses-headers.md) | `check` passed a running store whose two headers were both damaged, and its next start set it aside as unknown | fixed |
 | [check-passes-lost-snapshot](check-passes-lost-snapshot.md) | `check` passed a snapshot that no node had | fixed |

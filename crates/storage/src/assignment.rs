@@ -5,6 +5,7 @@
 
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -12,7 +13,7 @@ use ledgerline_client::{Database, Pending, Transaction};
 use ledgerline_host::{Host, settings::WATCH_POLL, snapshot_records};
 use ledgerline_protocol::shard_map::{self, Revision, WrittenOff};
 use ledgerline_protocol::{
-    KeyRange, NodeId, RangeList, Version, ingest::Record, snapshots::SNAPSHOTS,
+    KeyRange, NodeId, RangeList, Version, View, ingest::Record, snapshots::SNAPSHOTS,
 };
 use ledgerline_runtime::{Signal, probe};
 
@@ -42,7 +43,11 @@ pub fn is_founder(host: &Host) -> bool {
 
 /// Keeps `latest` up to date.
 pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Assignment>>) {
-    host.wait_for_cluster_state(|cluster_state| cluster_state.generation.as_ref().map(drop)).await;
+    // Until a controller has admitted the node, its proxies' addresses may be serving another run of the cluster, whose
+    // shard map would have it drop all its rows.
+    let is_admitted =
+        |view: &Arc<View>| view.controller.is_some() && view.cluster_state.generation.is_some();
+    host.view.wait_until(|view| view.as_ref().is_some_and(is_admitted)).await;
     loop {
         let known = latest.get();
         let reading = database.run(|tx| read(tx, host.info.id, is_founder(&host), known.clone()));

@@ -1,0 +1,16 @@
+# revived-run-erases-successors
+
+**As it stands:** fixed for nodes that boot. Those could read the shard map of a [revived run](retired-coordinators-revive.md), find no shard of theirs, and erase the cluster's only copies.
+
+**Found by** `a_revived_controller_does_not_turn_away_its_successors_as_they_boot_one_by_one`, once [roles stayed in place](../roles-in-place.md). The bug is older.
+
+**Cause.** A booting node's client went by the cluster state on its disk. That named as proxy the one machine that both runs had, which was the revived run's proxy too. A request names only its generation's ordinal, so it was served.
+The revived run's owners then vouched for the rows, and the gate let them go.
+
+**Fix.** Storage reads its first assignment only once a controller has admitted the node. A controller of another run refuses it.
+
+**Cost.** A node that restarts while no controller can be elected serves what it has, but neither copies nor drops a shard until there is one.
+
+**Left.** Requests to proxies still name no run. A node that keeps running could be misled likewise, if its cluster stays without a controller while its proxy's machine joins a revived run and becomes the proxy there.
+
+**Tests.** That story, which failed without the fix, and the mutant `run-revived-assigns`.
