@@ -37,6 +37,19 @@ A client's comparison of an index without a version had relied on the change log
 | One counter of renewals for the store | A build of one index would restart the comparisons of all others at each step |
 | Adding 1 to that counter | A client that had seen its own renewal, which then did not commit, would take another's for it |
 
+## A few saves by the previous release
+
+**The problem.** One such save [stopped all queries](bugs/one-older-save-stops-queries.md) of a new index, until somebody built it again.
+
+**As it stands.** The counters say how many records lack the index. If that is at most 50, the query finds them in the change log, newest first, and corrects its rows and totals by what they call for.
+It answers only when it has read exactly that many, so the client's memory of the search cannot make an answer wrong. A query then takes two more round trips.
+
+| not taken | why |
+|---|---|
+| A bound on the search | Queries would work just after a deployment, and begin to fail in new processes days later |
+| A row for each record under its release's versions | The search would be one scan, but each record would have one more row for good |
+| Having the older release list what it saves | For a new record it would first have to read which versions the store has |
+
 ## Totals
 
 A record lists its share of each total among its index entries, so the rules for releases side by side, for builds and for `audit` needed no second version. A count and a sum share one 16-byte atomic add, and `CompareAndClear` removes the row at zero.

@@ -25,6 +25,7 @@ pub struct IndexChecks {
     indexes: Mutex<BTreeMap<Subject, Vec<Check>>>,
     /// For stores in abandoned ranges: from some read version on, all rows below a key are sound.
     sound_below: Mutex<BTreeMap<AbandonedStore, (Version, Bytes)>>,
+    searches: Mutex<BTreeMap<Subject, Search>>,
     definitions: Mutex<Vec<Definitions>>,
     /// A random number, which the store may supply.
     pub(crate) client: OnceLock<u64>,
@@ -47,6 +48,19 @@ pub(super) struct Check {
     /// In order, the records that the comparing transaction had overwritten. It may not have committed.
     pub hidden: Vec<RecordId>,
     /// It holds only while the index's counter of renewals has this value.
+    pub renewals: i64,
+}
+
+/// How far a client has looked for the [stragglers](super::stragglers) of an index.
+#[derive(Clone)]
+pub(super) struct Search {
+    /// The read version of the search.
+    pub at: Version,
+    /// Those that it has found, and the records that it could not read.
+    pub found: Vec<RecordId>,
+    /// It has read the changes from this one, or from the start, through `newest`.
+    pub oldest: Option<Cursor>,
+    pub newest: Cursor,
     pub renewals: i64,
 }
 
@@ -79,6 +93,20 @@ impl IndexChecks {
         }
         if all.get(store).is_none_or(|known| known.1 < below) {
             all.insert(store.clone(), (at, below));
+        }
+    }
+
+    pub(super) fn search(&self, subject: &Subject) -> Option<Search> {
+        self.searches.lock().get(subject).cloned()
+    }
+
+    pub(super) fn remember_search(&self, subject: &Subject, search: Search) {
+        let mut all = self.searches.lock();
+        if all.len() >= INDEXES_MAX {
+            all.clear();
+        }
+        if all.get(subject).is_none_or(|known| known.at <= search.at) {
+            all.insert(subject.clone(), search);
         }
     }
 

@@ -21,6 +21,7 @@ use super::{
     RECORD_COUNT, RECORDS, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
     entries::{Entry, id_in},
     index_checks::{Check, Subject},
+    stragglers::STRAGGLERS_MAX,
 };
 use crate::{Continuity, Epoch, Error, Result, Scan, Transaction, range_of, tuple};
 
@@ -141,12 +142,19 @@ impl<R> RecordStore<R> {
         counters.iter().for_each(|counter| tx.add_read_conflict_key(counter));
     }
 
+    /// Returns the records for which the caller must correct the index's rows.
     /// It conflicts with no writer that is known to have the same index. Without a version, that is only this client.
-    pub(super) async fn check_built(&self, tx: &impl Transaction, index: IndexId) -> Result<()> {
+    pub(super) async fn check_built(
+        &self,
+        tx: &impl Transaction,
+        index: IndexId,
+    ) -> Result<Vec<Slot<R>>> {
         let Some(version) = self.schema.version_of(index) else {
             self.conflict_with_writers_unlike(tx, &self.own_writer_key(tx));
             self.conflict_with_old_writers(tx, None);
-            return Box::pin(self.compare(tx, index, None, self.counters(tx))).await;
+            return Box::pin(self.compare(tx, index, None, self.counters(tx)))
+                .await
+                .map(|()| Vec::new());
         };
         let mut versions = self.schema.versions.0.clone();
         versions.retain(|version| version.0 <= index);
@@ -155,13 +163,52 @@ impl<R> RecordStore<R> {
         let built = decode_counter(counters.rows.get(&self.version_counter((index, version))[..]))?;
         let is_built = built == counters.records;
         self.conflict_with_old_writers(tx, is_built.then_some((index, version)));
-        if is_built {
-            Ok(())
-        } else if counters.is_small {
-            Box::pin(self.compare(tx, index, Some(version), async { Ok(counters) })).await
-        } else {
-            Err(not_built(index, format!("it has {built} of {} records", counters.records)))
+        match is_built {
+            true => Ok(Vec::new()),
+            false => Box::pin(self.check_unbuilt(tx, (index, version), built, counters)).await,
         }
+    }
+
+    /// Only `built` of the records have this version of the index.
+    async fn check_unbuilt(
+        &self,
+        tx: &impl Transaction,
+        (index, version): (IndexId, IndexVersion),
+        built: i64,
+        counters: Counters,
+    ) -> Result<Vec<Slot<R>>> {
+        let mut error = not_built(index, format!("it has {built} of {} records", counters.records));
+        let (subject, lacking) = (&self.subject(index, Some(version)), counters.records - built);
+        let renewals = self.renewals(&counters, index)?;
+        let are_few = (1..=STRAGGLERS_MAX).contains(&lacking);
+        let search = async || match are_few {
+            true => {
+                self.find_stragglers(tx, (subject, renewals), (index, version), lacking as usize)
+                    .await
+            }
+            false => Ok(None),
+        };
+        // A comparison that has failed would only fail again.
+        if tx.index_checks().search(subject).is_some()
+            && let Some(stragglers) = search().await?
+        {
+            return Ok(stragglers);
+        }
+        if counters.is_small {
+            match self.compare(tx, index, Some(version), async { Ok(counters) }).await {
+                Err(outdated @ Error::IndexNotBuilt { .. }) => error = outdated,
+                outcome => return outcome.map(|()| Vec::new()),
+            }
+        }
+        search().await?.ok_or(error)
+    }
+
+    fn subject(&self, index: IndexId, version: Option<IndexVersion>) -> Subject {
+        (self.key(&(INDEXES, index)), version, self.schema.definitions())
+    }
+
+    fn renewals(&self, counters: &Counters, index: IndexId) -> Result<i64> {
+        decode_counter(counters.rows.get(&self.renewal_counter(index)[..]))
     }
 
     pub(super) async fn counters(&self, tx: &impl Transaction) -> Result<Counters> {
@@ -183,11 +230,10 @@ impl<R> RecordStore<R> {
         version: Option<IndexVersion>,
         counters: impl Future<Output = Result<Counters>>,
     ) -> Result<()> {
-        let functions = self.schema.definitions();
-        let (subject, epoch) = (&(self.key(&(INDEXES, index)), version, functions), tx.epoch());
+        let (subject, epoch) = (&self.subject(index, version), tx.epoch());
         let (counters, (mut earlier, mut page)) =
             try_join(counters, self.first_page(tx, subject)).await?;
-        let renewals = decode_counter(counters.rows.get(&self.renewal_counter(index)[..]))?;
+        let renewals = self.renewals(&counters, index)?;
         if earlier.through.is_some() && earlier.renewals != renewals {
             tx.index_checks().forget(subject);
             let first = self.others_changes(tx, None, tx.read_version().await?, PAGE_CHANGES_MIN);
@@ -234,7 +280,7 @@ impl<R> RecordStore<R> {
 
     /// The records that this attempt's own writes hide from it, and that `earlier` does not cover.
     /// `None` if there is no telling.
-    fn hidden_records(
+    pub(super) fn hidden_records(
         &self,
         tx: &impl Transaction,
         epoch: Epoch,
@@ -302,7 +348,11 @@ impl<R> RecordStore<R> {
     }
 
     /// The record, unless this transaction has written it.
-    async fn others_slot(&self, tx: &impl Transaction, id: RecordId) -> Result<Option<Slot<R>>> {
+    pub(super) async fn others_slot(
+        &self,
+        tx: &impl Transaction,
+        id: RecordId,
+    ) -> Result<Option<Slot<R>>> {
         if tx.exclusively(|_, claims| claims.contains(&self.part_key(id, 0))) {
             return Ok(None);
         }

@@ -36,6 +36,7 @@ mod reindex;
 mod restore_tag;
 mod schema;
 mod slot;
+mod stragglers;
 mod sync;
 mod totals;
 mod unique;

@@ -156,11 +156,14 @@ impl<R> RecordStore<R> {
             let moved = |key: &Bytes| [&self.key(&table)[..], &key[prefix..]].concat();
             scan.range = KeyRange::new(moved(&bounds.begin), moved(&bounds.end));
         }
-        let (rows, (), past) =
-            try_join3(tx.scan(scan), self.check_built(tx, index), self.past(tx)).await?;
+        let (mut rows, stragglers, past) =
+            try_join3(tx.scan(scan.clone()), self.check_built(tx, index), self.past(tx)).await?;
         self.check_whole(tx, past).await?;
         if table != INDEXES {
             self.check_totals_whole(tx, past).await?;
+        }
+        if !stragglers.is_empty() {
+            rows = Box::pin(self.corrected(tx, table, scan, &stragglers)).await?;
         }
         let bounds = [&bounds.begin, &bounds.end].map(|key| split_id(&key[prefix..]));
         match bounds {

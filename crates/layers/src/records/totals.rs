@@ -51,7 +51,7 @@ impl<R> RecordStore<R> {
         self.check_aggregate(index)?;
         let rows =
             self.query::<AnyValue>(transaction, TOTALS, self.index_equal(index, value)).await?;
-        rows.first().map_or(Ok(Total::default()), |row| decode_total(&row.1))
+        rows.first().map_or(Ok(Total::default()), |row| split_total(&row.1))
     }
 
     /// The values that some record has in `scan` of an aggregate index, each with its total. It pages as
@@ -64,7 +64,7 @@ impl<R> RecordStore<R> {
     ) -> Result<Page<(V, Total)>> {
         self.check_aggregate(self.index_of(&scan.range)?)?;
         let Page { items, next } = self.page_of::<V>(transaction, TOTALS, scan, after).await?;
-        let items = items.iter().map(|row| Ok((self.decode_item(row)?.0, decode_total(&row.1)?)));
+        let items = items.iter().map(|row| Ok((self.decode_item(row)?.0, split_total(&row.1)?)));
         Ok(Page { items: items.collect::<Result<_>>()?, next })
     }
 
@@ -92,8 +92,12 @@ impl<R> RecordStore<R> {
     }
 }
 
-fn decode_total(value: &Bytes) -> Result<Total> {
-    let both = value[..].try_into().map_err(|_| Error::Inconsistent("bad total".into()))?;
-    let both = i128::from_le_bytes(both);
+pub(super) fn decode_total(value: &Bytes) -> Result<i128> {
+    let both = value[..].try_into().map_err(|_| Error::Inconsistent("bad total".into()));
+    both.map(i128::from_le_bytes)
+}
+
+fn split_total(value: &Bytes) -> Result<Total> {
+    let both = decode_total(value)?;
     Ok(Total { count: both as u64, sum: (both >> 64) as i64 })
 }

@@ -199,7 +199,7 @@ fn builders_that_keep_dying_each_go_on_from_where_the_last_stopped() {
             assert!(lives < 200, "the builders make no progress");
             let progress = users.index_progress(&store.begin(), BY_NAME).await.unwrap().unwrap();
             let count = users.entries::<String>(&store.begin(), users.index(BY_NAME)).await;
-            assert_eq!(count.ok().map(|it| it.len()), (progress.indexed == 3000).then_some(3000));
+            assert_eq!(count.ok().map(|it| it.len()), (progress.indexed >= 2950).then_some(3000));
         }
         assert!(lives > 3, "{lives}");
         let progress = users.index_progress(&store.begin(), BY_NAME).await.unwrap();

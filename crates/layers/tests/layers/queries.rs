@@ -1,6 +1,6 @@
 //! Pages, totals, the bounds of queries, and schemas that are made at run time.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_layers::{
@@ -22,7 +22,7 @@ const BY_FOLDER_AND_SIZE: IndexId = 300;
 /// A folder and a size.
 type File = (String, i64);
 
-/// The flag says whether it gives the sizes as amounts.
+/// The flag says whether it gives the sizes as amounts. Without, it also spells some folders otherwise.
 struct Files(bool);
 
 impl Codec<File> for Files {
@@ -37,7 +37,7 @@ impl Codec<File> for Files {
     fn index(&self, file: &File, entries: &mut IndexEntries<'_>) -> Result<()> {
         match self.0 {
             true => entries.add_amount(BY_FOLDER, &file.0, file.1),
-            false => entries.add(BY_FOLDER, &file.0),
+            false => entries.add(BY_FOLDER, file.0.replace('3', "x")),
         }
         entries.add(BY_FOLDER_AND_SIZE, file);
         Ok(())
@@ -197,6 +197,63 @@ fn an_index_that_becomes_aggregate_or_unique_must_be_built_again() {
         let unversioned = files(false, Indexes { unique: &[BY_FOLDER_AND_SIZE], ..PLAIN });
         assert!(is_refused(unversioned.save(&store.begin(), 0, &file).await));
         assert!(is_refused(files(true, PLAIN).save(&store.begin(), 0, &file).await));
+    });
+}
+
+#[test]
+fn queries_are_exact_while_a_few_records_are_of_the_previous_release() {
+    run(async |store| {
+        // The previous release has other folders in the same index, and no totals.
+        let (old, new) = (files(false, PLAIN), files(true, SUMMED));
+        let mut model = BTreeMap::new();
+        for step in 0..3000u64 {
+            let (id, file) = (step * 7 % 2500, (format!("{}", step % 5), step as i64));
+            let is_old = step % 100 == 3;
+            let (tx, files) = (store.begin(), if is_old { &old } else { &new });
+            files.save(&tx, id, &file).await.unwrap();
+            tx.commit().await.unwrap();
+            model.insert(id, file);
+            if step % 250 != 3 {
+                continue;
+            }
+            let tx = store.begin();
+            let mut entries = Vec::from_iter(model.iter().map(|(id, it)| (it.0.clone(), *id)));
+            entries.sort();
+            let last = new.entries(&tx, new.index(BY_FOLDER).reverse().limit(9)).await.unwrap();
+            assert!(last.iter().eq(entries.iter().rev().take(9)), "after {step} saves");
+            let sizes = Vec::from_iter(model.values().filter(|it| it.0 == "3").map(|it| it.1));
+            let total = Total { count: sizes.len() as u64, sum: sizes.iter().sum() };
+            assert_eq!(new.total(&tx, BY_FOLDER, "3").await.unwrap(), total);
+        }
+        store.take_read();
+        let quota = store.begin();
+        new.total(&quota, BY_FOLDER, "3").await.unwrap();
+        assert!(store.take_read().rows < 50, "the client searches again");
+
+        // This writes nothing where the total is stored.
+        store.transact(async |tx| new.delete(tx, 2903 * 7 % 2500).await).await.unwrap();
+        quota.set(b"has room".into(), Vec::new());
+        quota.commit().await.unwrap_err();
+    });
+}
+
+#[test]
+fn no_slow_or_abandoned_transaction_makes_a_client_lose_track_of_such_a_record() {
+    run(async |store| {
+        let (old, new) = (files(false, PLAIN), files(true, SUMMED));
+        let count = async |tx: &_| new.total(tx, BY_FOLDER, "3").await.unwrap().count;
+        let large = ("x".repeat(9000), 0);
+        let fill = async |tx: &_| new.save_all(tx, (10..140).map(|id| (id, Some(&large)))).await;
+        save(&store, &old, &[(1, "3", 0), (2, "3", 0)]).await;
+        store.transact(fill).await.unwrap();
+        let (slow, abandoned) = (store.begin(), store.begin());
+        slow.read_version().await.unwrap();
+        save(&store, &new, &[(1, "a", 0)]).await;
+        save(&store, &old, &[(3, "3", 0), (4, "3", 0)]).await;
+        new.delete(&abandoned, 2).await.unwrap();
+        assert_eq!(count(&abandoned).await, 2);
+        assert_eq!(count(&slow).await, 2);
+        assert_eq!(count(&store.begin()).await, 3);
     });
 }
 
