@@ -49,7 +49,14 @@ fn on_five_machines(case: impl AsyncFnOnce(&Rc<Cluster>, &Database) + 'static) {
 #[test]
 fn records_follow_their_model_while_builders_and_machines_die() {
     on_five_machines(async |cluster, db| {
-        models::accounts::records_follow_their_model(db, cluster).await
+        models::accounts::records_follow_their_model(db, cluster, false).await
+    });
+}
+
+#[test]
+fn records_follow_their_model_beside_the_previous_release() {
+    on_five_machines(async |cluster, db| {
+        models::accounts::records_follow_their_model(db, cluster, true).await
     });
 }
 
@@ -88,7 +95,8 @@ fn blobs_follow_their_model_while_uploads_are_swept_and_machines_fail() {
 fn no_option_lets_two_records_take_one_value() {
     super::run(async |db| {
         for (name, begin) in (0..).zip(ODD_TRANSACTIONS) {
-            let (this, rival, account) = (begin(&db), begin(&db), Account { name, expires: 0 });
+            let (this, rival, account) =
+                (begin(&db), begin(&db), Account::<2> { name, expires: 0 });
             let first = 10 * u64::from(name);
             let saves = join_all([0, 1].map(|id| try_save(&this, first + id, account))).await;
             assert_eq!(saves.iter().filter(|it| matches!(it, Ok(None))).count(), 1, "{saves:?}");
@@ -107,7 +115,7 @@ fn a_service_can_spawn_the_builder_and_the_sweeper() {
         future
     }
     super::run(async |db| {
-        let (store, account) = (accounts::<2>(), Account { name: 1, expires: 0 });
+        let (store, account) = (accounts::<2>(), Account::<2> { name: 1, expires: 0 });
         sendable(db.try_run(|tx| async move { try_save(&tx, 1, account).await })).await.unwrap();
         sendable(store.build_indexes(&db, 4)).await.unwrap();
         assert_eq!(sendable(store.next_changes(&db, None, 9)).await.unwrap().0.len(), 1);

@@ -67,10 +67,10 @@ pub fn accounts<const RELEASE: u8>() -> RecordStore<Account<RELEASE>> {
 }
 
 /// The holder, if the value was taken.
-pub async fn try_save(
+pub async fn try_save<const RELEASE: u8>(
     tx: &Transaction,
     id: RecordId,
-    account: Account,
+    account: Account<RELEASE>,
 ) -> Result<Option<RecordId>> {
     match accounts().save(tx, id, &account).await {
         Err(Error::Duplicate { index: BY_NAME, holder, .. }) => Ok(Some(holder)),
@@ -82,7 +82,7 @@ async fn random_call(tx: &Transaction, rng: Dice<'_>, expires: u8) -> Result<Cal
     let (id, name, store) = (rng.u64() % 8, rng.below(10) as u32, accounts::<2>());
     Ok(match rng.below(10) {
         0..5 => {
-            let account = Account { name, expires };
+            let account: Account = Account { name, expires };
             Call::Save(id, account, try_save(tx, id, account).await?)
         }
         5 => store.delete(tx, id).await.map(|()| Call::Delete(id))?,
@@ -136,7 +136,8 @@ async fn stored_in(store: &RecordStore<Account>, tx: &Transaction) -> Result<Mod
     Ok(slots.into_iter().filter_map(|slot| Some((slot.id, slot.record?))).collect())
 }
 
-pub async fn records_follow_their_model(db: &Database, turmoil: &impl Turmoil) {
+/// With `is_mixed`, the previous release saves records too.
+pub async fn records_follow_their_model(db: &Database, turmoil: &impl Turmoil, is_mixed: bool) {
     let (rng, store) = (Dice(db), accounts::<2>());
     // Ids are dense at both ends, and sparse between.
     let ids = (0..3000u64).map(|n| [n, u64::MAX - n, n << 40][n as usize % 3]);
@@ -150,10 +151,16 @@ pub async fn records_follow_their_model(db: &Database, turmoil: &impl Turmoil) {
         if rng.chance(0.04) {
             let life = Duration::from_millis(5 + rng.u64() % 55);
             if let Ok(built) = db.runtime().timeout(life, store.build_indexes(db, 3)).await {
-                built.unwrap();
+                let is_overtaken = is_mixed && matches!(built, Err(Error::IndexNotBuilt { .. }));
+                assert!(built.is_ok() || is_overtaken, "{built:?}");
             }
         }
         let (place, calls) = placed(db, async |tx| {
+            if is_mixed && rng.chance(0.2) {
+                let (id, name) = (rng.u64() % 8, rng.below(10) as u32);
+                let holder = try_save(tx, id, Account::<1> { name, expires: 9 }).await?;
+                return Ok(vec![Call::Save(id, Account { name, expires: 9 }, holder)]);
+            }
             let mut calls = Vec::new();
             for _ in 0..rng.pick(&[1, 1, 2, 6]) {
                 calls.push(random_call(tx, rng, 9).await?);
