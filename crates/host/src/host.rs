@@ -36,7 +36,7 @@ use crate::{
 pub struct Host {
     pub runtime: Runtime,
     pub rpc: Rpc,
-    /// For batches on their way to resolvers, whose queue must hold up nothing else.
+    /// For checks and probes on their way to resolvers, whose queue must hold up nothing else.
     pub resolver_rpc: Rpc,
     /// For reading the logs, where one reply may take seconds.
     pub cursor_rpc: Rpc,

@@ -15,8 +15,8 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The stages that a commit passes through one after another, and what each is, for the console.
 pub const COMMIT_STEPS: [(&str, &str); 4] = [
+    ("resolve", "the check for conflicts, while three logs receive it"),
     ("sequence", "getting its place in the order"),
-    ("resolve", "the check for conflicts"),
     ("append", "three logs make it durable"),
     ("watermark", "waiting for earlier batches"),
 ];
@@ -57,9 +57,9 @@ pub struct Stages {
     pub read_version: Histogram,
     /// One commit, from its arrival at a proxy to its answer.
     pub commit: Histogram,
-    /// At the sequencer, a payload's wait for three logs to hold it, and then for the next round.
+    /// At the sequencer, an order's wait for the next round.
     pub sequence: Histogram,
-    /// A batch's check by the resolvers.
+    /// At a proxy, from sending a payload to ordering it: the wait for verdicts, three logs and the proxy's round.
     pub resolve: Histogram,
     /// From a batch's decision to its third log's sync.
     pub append: Histogram,

@@ -59,8 +59,8 @@ use ledgerline_protocol::{
     messages::{
         Request,
         log::{
-            Advance, Append, Batch, ConfirmUnsealed, DiscardDropped, FetchBatch, FetchRun, Fill,
-            FindCommits, FollowStaged, Inherit, LogError, Memory, Open, ReadDropped, Seal,
+            Advance, Append, Batch, ConfirmStaged, ConfirmUnsealed, DiscardDropped, FetchBatch,
+            FetchRun, Fill, FindCommits, Inherit, LogError, Memory, Open, ReadDropped, Seal,
             SealReply, Settled, Stage, StagePiece, Stripe, Subscribe,
         },
     },
@@ -289,12 +289,8 @@ impl Log {
             Settled::TAG => incoming.notice().and_then(|Settled { generation, id }| {
                 self.unsealed(generation).ok().map(|it| it.staging.update(|it| it.settle(id)))
             }),
-            FollowStaged::TAG => {
-                incoming.stream().and_then(|(FollowStaged { generation }, feed)| {
-                    let replica = self.unsealed(generation).ok()?;
-                    self.tasks.spawn(async move { _ = Self::feed_arrivals(replica, feed).await });
-                    Some(())
-                })
+            ConfirmStaged::TAG => {
+                incoming.call().map(|(ask, reply)| reply.send(&self.confirm_staged(ask)))
             }
             Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
             Advance::TAG => incoming.notice().and_then(|Advance { generation, watermark }| {

@@ -1,6 +1,6 @@
 //! The payloads of one generation that a log holds in memory until they are decided.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::messages::log::{
     Decision, LogError, Payload, PayloadId, Stage, StagePiece,
@@ -8,14 +8,13 @@ use ledgerline_protocol::messages::log::{
 
 /// What a payload costs beyond its mutations.
 const OVERHEAD_BYTES: usize = 1 << 10;
-/// Far more than can be in flight.
-const ARRIVALS_KEPT: usize = 1 << 12;
 /// As much as a frame may have.
 const ENCODED_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct StagedPayloads {
-    payloads: BTreeMap<PayloadId, Payload>,
+    /// Each with how many of its transactions no decision has settled yet.
+    payloads: BTreeMap<PayloadId, (Payload, usize)>,
     bytes: usize,
     /// The pieces so far of one payload of each proxy, which sends one at a time.
     unfinished: BTreeMap<usize, (u64, Vec<u8>)>,
@@ -23,9 +22,6 @@ pub struct StagedPayloads {
     settled_below: BTreeMap<usize, u64>,
     /// Those of `payloads` that their proxies have called settled, one by one.
     settled: BTreeSet<PayloadId>,
-    /// The latest to arrive, oldest first, and how many ever have.
-    arrivals: VecDeque<PayloadId>,
-    arrived: usize,
 }
 
 impl StagedPayloads {
@@ -37,13 +33,9 @@ impl StagedPayloads {
         }
         self.make_room(bytes_max);
         self.bytes += cost(&payload);
-        self.bytes -= self.payloads.insert(id, payload).as_ref().map_or(0, cost);
+        let unsettled = payload.transactions.len();
+        self.bytes -= self.payloads.insert(id, (payload, unsettled)).map_or(0, |it| cost(&it.0));
         assert!(self.bytes >= self.payloads.len() * OVERHEAD_BYTES, "staged bytes are miscounted");
-        if self.arrivals.len() == ARRIVALS_KEPT {
-            self.arrivals.pop_front();
-        }
-        self.arrivals.push_back(id);
-        self.arrived += 1;
     }
 
     fn make_room(&mut self, bytes_max: usize) {
@@ -52,7 +44,7 @@ impl StagedPayloads {
             let is_settled = |id: &PayloadId| {
                 id.sequence < self.settled_below[&id.proxy] || settled.contains(id)
             };
-            for (_, settled) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
+            for (_, (settled, _)) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
                 self.bytes -= cost(&settled);
             }
         }
@@ -89,19 +81,27 @@ impl StagedPayloads {
         Ok(is_last.then(|| self.unfinished.remove(&id.proxy)).flatten().map(|(_, whole)| whole))
     }
 
-    /// Those after the first `told`, and how many that makes.
-    pub fn arrivals_after(&self, told: usize) -> Option<(Vec<PayloadId>, usize)> {
-        let new = self.arrivals.range(self.arrivals.len().saturating_sub(self.arrived - told)..);
-        (self.arrived > told).then(|| (new.copied().collect(), self.arrived))
+    pub fn has(&self, id: PayloadId) -> bool {
+        self.payloads.contains_key(&id)
     }
 
     pub fn has_all(&self, decision: &Decision) -> bool {
-        decision.payloads.iter().all(|id| self.payloads.contains_key(id))
+        decision.payloads.iter().all(|&(id, _)| self.has(id))
     }
 
+    /// A payload stays if other decisions are yet to settle some of its transactions.
     pub fn take(&mut self, decision: &Decision) -> Option<Vec<Payload>> {
-        let take = |id| self.payloads.remove(id).inspect(|payload| self.bytes -= cost(payload));
-        decision.payloads.iter().map(take).collect()
+        let take = |&(id, settled): &(PayloadId, u16)| {
+            let (payload, unsettled) = self.payloads.get_mut(&id)?;
+            *unsettled = unsettled.saturating_sub(settled.into());
+            if *unsettled > 0 {
+                return Some(payload.clone());
+            }
+            self.bytes -= cost(payload);
+            self.payloads.remove(&id).map(|(payload, _)| payload)
+        };
+        // Even if one is lacking, so that the others are freed.
+        Vec::from_iter(decision.payloads.iter().map(take)).into_iter().collect()
     }
 
     pub fn clear(&mut self) {

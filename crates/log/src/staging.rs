@@ -9,11 +9,11 @@ use std::{rc::Rc, time::Duration};
 use ledgerline_protocol::{
     MutationsBuilder, Versionstamp, codec,
     messages::log::{
-        Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, Stage, StagePiece,
-        StagedChunk,
+        Append, Batch, ChunkedCommit, ConfirmStaged, Decision, LogError, Payload, Stage,
+        StagePiece, StagedChunk,
     },
 };
-use ledgerline_rpc::{Feed, Responder, StreamClosed};
+use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, race};
 
 use super::{Log, STRAGGLER_TIMEOUT, Waiter, replica::Replica, staged_payloads::StagedPayloads};
@@ -36,6 +36,11 @@ impl Log {
         }
     }
 
+    pub(super) fn confirm_staged(&self, ask: ConfirmStaged) -> Result<(), LogError> {
+        let is_held = self.unsealed(ask.generation)?.staging.read(|staging| staging.has(ask.id));
+        is_held.then_some(()).ok_or(LogError::Skipped)
+    }
+
     pub(super) fn on_piece(&self, piece: StagePiece) -> Result<(), LogError> {
         let StagePiece { generation, id, settled_below, .. } = piece;
         let replica = self.unsealed(generation)?;
@@ -46,19 +51,6 @@ impl Log {
             self.on_stage(Stage { generation, id, settled_below, payload });
         }
         Ok(())
-    }
-
-    pub(super) async fn feed_arrivals(
-        replica: Rc<Replica>,
-        feed: Feed<FollowStaged>,
-    ) -> Result<(), StreamClosed> {
-        let mut told = 0;
-        loop {
-            let arrivals;
-            let news = replica.staging.wait_for(|staging| staging.arrivals_after(told));
-            (arrivals, told) = feed.while_open(news).await?;
-            feed.send(&arrivals).await?;
-        }
     }
 
     pub(super) fn on_append(self: &Rc<Self>, append: Append, reply: Responder<Append>) {

@@ -152,8 +152,7 @@ impl EarlyRead {
             Batch::Stamped if self.has(Flaw::HidesStampedKeys) => {}
             Batch::Fill if self.has(Flaw::FillsWithoutCommit) => {}
             Batch::Stamped => {
-                let template = [KEYS[row], &[0; Versionstamp::BYTES], &1u32.to_le_bytes()];
-                check.stamped_keys.push(template.concat().into());
+                check.stamped_prefixes.push(KEYS[row].into());
             }
             Batch::Set(_) | Batch::Fill => {
                 check.writes = [ConflictRange::Key(KEYS[row])].into_iter().collect();
@@ -178,10 +177,8 @@ impl EarlyRead {
         let mut checker = Checker::new(opening, window, u64::MAX).listing_from(1);
         for &(version, batch) in &generation.batches[generation.inherited..checked] {
             let shares = partitions.partition([self.check_of(batch)].into_iter());
-            let (first, mut footprints) = (Versionstamp { version, index: 0 }, Vec::new());
-            share::decode(&share::encode(&shares[resolver]), first, |_, it| footprints.push(it))
-                .unwrap();
-            checker.check(version, &footprints);
+            let first = Versionstamp { version, index: 0 };
+            checker.check(version, &share::footprints(&shares[resolver], first));
         }
         let gives_up = trouble == Some(Trouble::GivesUp);
         let mut range = ConflictRange::Span { begin: KEYS[0], end: b"z" };

@@ -61,7 +61,7 @@ impl Resolution {
                         sender: None,
                         reads: key.clone(),
                         writes: none.into(),
-                        unlisted: Default::default(),
+                        ..Footprint::default()
                     };
                     committed = checker.check(version, &[attempt]) == [Verdict::Pass];
                 }
@@ -72,7 +72,7 @@ impl Resolution {
                         sender: None,
                         reads: none,
                         writes: key.clone().into(),
-                        unlisted: Default::default(),
+                        ..Footprint::default()
                     };
                     checker.check(version, &[fence]);
                 }

@@ -175,11 +175,11 @@ impl Handover {
             }
             *duty = world.routing.duty_of(&node);
             if !self.has(Flaw::NoFloor) {
-                checker.refuse_below(duty.floor);
+                checker.refuse_below(world.routing.floor);
             }
             let mut footprints = Vec::new();
             for (_, checks) in shares.iter().filter(|(seat, _)| *seat == node) {
-                share::decode(&share::encode(checks), first, |_, it| footprints.push(it)).unwrap();
+                footprints.extend(share::footprints(checks, first));
             }
             passes &=
                 checker.check(first.version, &footprints).iter().all(|it| *it == Verdict::Pass);

@@ -48,6 +48,15 @@ impl PrefixedRanges {
         bounds.fold(common_prefix(longest, second), common_prefix)
     }
 
+    /// By as many bytes.
+    pub(crate) fn replace_suffixes(&mut self, suffixes: ConflictRanges) {
+        self.suffixes = suffixes;
+    }
+
+    pub fn prefix(&self) -> &Key {
+        &self.prefix
+    }
+
     pub fn borrowed(&self) -> Prefixed<'_> {
         Prefixed { prefix: &self.prefix, suffixes: self.suffixes.packed() }
     }

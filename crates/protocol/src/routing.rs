@@ -7,7 +7,7 @@
 //!
 //! The sequencer alone changes the routing, and three rules keep it safe:
 //!
-//! - A batch takes only payloads that were split by its own routing. The proxy splits any other again.
+//! - A batch takes only transactions that were checked by its own routing. The proxy has any other checked again.
 //! - When a past map is dropped, the read versions that need it become too old.
 //! - A resolver vouches for an [early read](crate::early_reads) only in a range of which it has had
 //!   every write since the read's base. So probes may go by any map.
@@ -48,8 +48,6 @@ pub struct Duty {
     pub range: Option<KeyRange>,
     /// It gets every write to that range above this version.
     pub since: Version,
-    /// It must refuse read versions below this.
-    pub floor: Version,
 }
 
 impl Routing {
@@ -76,11 +74,15 @@ impl Routing {
         self.id.changes += 1;
     }
 
-    /// The resolver of each of an order's shares. Past maps come first, so that a resolver which is in
-    /// several checks a transaction's reads before it records that transaction's writes.
+    /// The resolver of each of a check's shares. Past maps come first.
     pub fn seats(&self) -> impl Iterator<Item = &Process> {
         let past = self.past.iter().flat_map(|map| &map.partitions);
         past.chain(&self.present).map(|partition| &partition.process)
+    }
+
+    /// Whether `other` is known to have replaced this one.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.id.revision == other.id.revision && self.id.changes < other.id.changes
     }
 
     pub fn duty_of(&self, resolver: &Process) -> Duty {
@@ -88,7 +90,6 @@ impl Routing {
         Duty {
             range: place.map(|place| range_of(&self.present, place)),
             since: self.past.last().map_or(self.floor, |map| map.until),
-            floor: self.floor,
         }
     }
 }

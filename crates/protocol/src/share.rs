@@ -1,17 +1,18 @@
 //! The transactions of one payload that touch one resolver's keys, as they travel.
 //!
-//! There are many proxies, but every byte of every share passes through the one sequencer, and
-//! mostly goes to one resolver. So the proxy does the work: it takes the common prefix out of each
-//! transaction's writes, and lays all ranges in one buffer, with room for the versionstamps. The
-//! resolver fills those in, and cuts the buffer up without copying.
+//! The proxy takes the common prefix out of each transaction's writes, and lays all ranges in one buffer, which the
+//! resolver cuts up without copying.
 
-use bytes::{Bytes, BytesMut};
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConflictRange, ConflictRanges, ConflictRangesBuilder, Key, Mutation, PrefixedRanges, Version,
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, Key, PrefixedRanges, Version,
     Versionstamp,
     codec::{self, DecodeError},
+    conflict::unpack_all,
     messages::resolver::Footprint,
 };
 
@@ -26,8 +27,6 @@ pub struct Check {
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
     pub unlisted: ConflictRanges,
-    /// The valid templates of the versionstamped keys that it writes.
-    pub stamped_keys: Vec<Key>,
     /// It counts as writing every key that begins with one of these and then its versionstamp.
     pub stamped_prefixes: Vec<Key>,
 }
@@ -35,11 +34,7 @@ pub struct Check {
 #[derive(Serialize, Deserialize)]
 struct Share {
     headers: Vec<Header>,
-    /// For each versionstamp, the place of its transaction and its offset in `ranges`.
-    stamps: Vec<(u16, usize)>,
-    /// For each transaction: its unlisted writes, its reads, the prefix of its writes, and their suffixes. Then, in
-    /// eight bytes each, the senders of those that hold a turn. Older proxies leave those out, and
-    /// older resolvers stop before them.
+    /// For each transaction: its unlisted writes, its reads, the prefix of its writes, and their suffixes.
     ranges: Bytes,
 }
 
@@ -47,27 +42,23 @@ struct Share {
 struct Header {
     place: u16,
     read_version: Option<Version>,
-    holds_turn: bool,
+    /// Of a transaction that holds a turn.
+    sender: Option<u64>,
     /// Of its four parts of [`Share::ranges`].
     lengths: [usize; 4],
+    stamped_bytes: usize,
 }
 
 pub fn encode(checks: &[Check]) -> Bytes {
     let bytes = checks.iter().map(|check| check.reads.packed().len() + check.writes.packed().len());
     let mut ranges = ConflictRangesBuilder::with_capacity(bytes.sum());
-    let (mut headers, mut stamps) = (Vec::with_capacity(checks.len()), Vec::new());
+    let mut headers = Vec::with_capacity(checks.len());
     for check in checks {
-        let Check { place, read_version, holds_turn, ref reads, ref writes, .. } = *check;
-        let Check { stamped_keys, stamped_prefixes, .. } = check;
-        let templates =
-            stamped_keys.iter().map(|key| Mutation::stamp_template(key).expect("it is valid"));
+        let Check { place, read_version, ref reads, ref writes, ref stamped_prefixes, .. } = *check;
         let bounds = writes.iter().flat_map(ConflictRange::bounds);
-        let bounds = bounds.chain(templates.clone().map(|(key, offset)| &key[..offset]));
         let bounds = bounds.chain(stamped_prefixes.iter().map(|prefix| &prefix[..]));
-        // A template is four bytes longer than its key, just as a packed key is.
-        let bytes = writes.packed().len() + stamped_keys.iter().map(Key::len).sum::<usize>();
         let span_bytes = |prefix: &Key| 4 + 2 * (prefix.len() + Versionstamp::BYTES);
-        let bytes = bytes + stamped_prefixes.iter().map(span_bytes).sum::<usize>();
+        let bytes = writes.packed().len() + stamped_prefixes.iter().map(span_bytes).sum::<usize>();
         let prefix = PrefixedRanges::prefix_of(bounds, bytes);
 
         ranges.extend(&check.unlisted);
@@ -75,109 +66,144 @@ pub fn encode(checks: &[Check]) -> Bytes {
         ranges.0.extend_from_slice(prefix);
         let suffixes_begin = ranges.len();
         writes.iter().for_each(|write| ranges.push(write.without_prefix(prefix.len())));
-        for (key, offset) in templates {
-            ranges.push(ConflictRange::Key(&key[prefix.len()..]));
-            stamps.push((place, ranges.len() - (key.len() - offset)));
-        }
-        // From the transaction's versionstamp up to that of the next.
-        for before in stamped_prefixes.iter().map(|before| &before[prefix.len()..]) {
-            let [begin, end] = [0, 1].map(|room| [before, &[room; Versionstamp::BYTES]].concat());
-            ranges.push(ConflictRange::Span { begin: &begin, end: &end });
-            let last_room = ranges.len() - Versionstamp::BYTES;
-            stamps.extend([(place, last_room - end.len()), (place + 1, last_room)]);
+        let stamped_begin = ranges.len();
+        for before in stamped_prefixes {
+            let [begin, end] = [0, 1].map(|room| [room; Versionstamp::BYTES]);
+            let rooms = ConflictRange::Span { begin: &begin, end: &end };
+            ranges.push_prefixed(&before[prefix.len()..], rooms);
         }
         let [unlisted, reads] = [&check.unlisted, reads].map(|it| it.packed().len());
-        let lengths = [unlisted, reads, prefix.len(), ranges.len() - suffixes_begin];
-        headers.push(Header { place, read_version, holds_turn, lengths });
+        headers.push(Header {
+            place,
+            read_version,
+            sender: check.holds_turn.then_some(check.sender),
+            lengths: [unlisted, reads, prefix.len(), ranges.len() - suffixes_begin],
+            stamped_bytes: ranges.len() - stamped_begin,
+        });
     }
-    for holder in checks.iter().filter(|check| check.holds_turn) {
-        ranges.0.extend_from_slice(&holder.sender.to_le_bytes());
-    }
-    codec::encode(&Share { headers, stamps, ranges: ranges.0.into() }).into()
+    codec::encode(&Share { headers, ranges: ranges.0.into() }).into()
 }
 
-/// Hands `take` each transaction's index in its batch, and its footprint. `first` is the
-/// versionstamp of the payload's first transaction.
-pub fn decode(
-    share: &[u8],
-    first: Versionstamp,
-    mut take: impl FnMut(u16, Footprint),
-) -> Result<(), DecodeError> {
+/// Each transaction's place in its payload, and its footprint, which is yet to be [stamped](Footprint::stamp).
+pub fn decode(share: &[u8]) -> Result<Vec<(u16, Footprint)>, DecodeError> {
     use DecodeError::Malformed;
-    let Share { headers, stamps, ranges } = codec::decode(share)?;
-    let index_of = |place| first.index.checked_add(place).ok_or(Malformed);
-    let mut ranges = BytesMut::from(ranges);
-    for (place, offset) in stamps {
-        let room = ranges.get_mut(offset..).and_then(<[u8]>::first_chunk_mut).ok_or(Malformed)?;
-        *room = Versionstamp { index: index_of(place)?, ..first }.to_bytes();
-    }
-    let mut rest = ranges.freeze();
-    let end = headers.iter().flat_map(|header| header.lengths).fold(0, usize::saturating_add);
-    let senders = rest.split_off(end.min(rest.len()));
-    let mut senders = senders.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
+    let Share { headers, ranges: mut rest } = codec::decode(share)?;
     let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
-    for Header { place, read_version, holds_turn, lengths } in headers {
+    let footprint = |Header { place, read_version, sender, lengths, stamped_bytes }| {
         let [unlisted, reads, prefix, suffixes] = lengths;
-        let unlisted = cut(unlisted)?.try_into()?;
-        let reads = cut(reads)?.try_into()?;
-        let writes = PrefixedRanges::new(cut(prefix)?, cut(suffixes)?.try_into()?);
+        let (unlisted, reads) = (cut(unlisted)?.try_into()?, cut(reads)?.try_into()?);
+        let (prefix, suffixes) = (cut(prefix)?, ConflictRanges::try_from(cut(suffixes)?)?);
+        if !ends_with_rooms(&suffixes, stamped_bytes) {
+            return Err(Malformed);
+        }
+        let (holds_turn, writes) = (sender.is_some(), PrefixedRanges::new(prefix, suffixes));
         let writes = writes.ok_or(Malformed)?;
-        let sender = if holds_turn { senders.next() } else { None };
-        let footprint = Footprint { read_version, holds_turn, sender, reads, writes, unlisted };
-        take(index_of(place)?, footprint);
+        let footprint =
+            Footprint { read_version, holds_turn, sender, reads, writes, stamped_bytes, unlisted };
+        Ok((place, footprint))
+    };
+    headers.into_iter().map(footprint).collect()
+}
+
+/// What a resolver records of `checks`, if their payload begins at `first`. For tests and models.
+pub fn footprints(checks: &[Check], first: Versionstamp) -> Vec<Footprint> {
+    let stamped = |(place, mut footprint): (u16, Footprint)| {
+        footprint.stamp_as(Versionstamp { index: first.index + place, ..first });
+        footprint
+    };
+    decode(&encode(checks)).expect("just encoded").into_iter().map(stamped).collect()
+}
+
+/// Whether the last `bytes` are whole spans, whose bounds differ only where a versionstamp will go.
+fn ends_with_rooms(ranges: &ConflictRanges, bytes: usize) -> bool {
+    let has_rooms = |range| match range {
+        ConflictRange::Span { begin, end } => {
+            let [begin, end] =
+                [begin, end].map(<[u8]>::split_last_chunk::<{ Versionstamp::BYTES }>);
+            begin.zip(end).is_some_and(|(begin, end)| begin.0 == end.0)
+        }
+        ConflictRange::Key(_) => false,
+    };
+    let Some(first) = ranges.packed().len().checked_sub(bytes) else { return false };
+    bytes == 0
+        || ranges.placed().any(|(_, offset)| offset == first)
+            && unpack_all(&ranges.packed()[first..]).all(has_rooms)
+}
+
+impl Footprint {
+    /// From now on it writes the keys that have one of the `stamps`, which are not empty, where its own will go.
+    pub fn stamp(&mut self, stamps: Range<Versionstamp>) {
+        if self.stamped_bytes == 0 {
+            return;
+        }
+        let (suffixes, [begin, end]) =
+            (self.writes.borrowed().suffixes, [stamps.start, stamps.end].map(|it| it.to_bytes()));
+        let (plain, stamped) = suffixes.split_at(suffixes.len() - self.stamped_bytes);
+        let mut ranges = ConflictRangesBuilder::with_capacity(suffixes.len());
+        ranges.0.extend_from_slice(plain);
+        for bound in unpack_all(stamped).map(ConflictRange::begin) {
+            let before = &bound[..bound.len() - Versionstamp::BYTES];
+            ranges.push_prefixed(before, ConflictRange::Span { begin: &begin, end: &end });
+        }
+        self.writes.replace_suffixes(ranges.finish());
     }
-    Ok(())
+
+    /// From now on it writes the keys of its own versionstamp.
+    pub fn stamp_as(&mut self, own: Versionstamp) {
+        self.stamp(own..Versionstamp { index: own.index + 1, ..own });
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_senders_of_those_that_hold_a_turn_follow_the_ranges_and_may_be_missing() {
-        let writes = ConflictRanges::from_iter([ConflictRange::Key(b"key")]);
-        let checks = [(0, true), (1, false), (2, true)].map(|(place, holds_turn)| {
-            let (sender, writes) = (7 + u64::from(place), writes.clone());
-            Check { place, holds_turn, sender, writes, ..Check::default() }
-        });
-        let senders_in = |share: &[u8]| {
-            let (first, mut senders) = (Versionstamp { version: Version(1), index: 0 }, Vec::new());
-            let take = |_, footprint: Footprint| {
-                assert!(footprint.writes.expand().iter().eq(writes.iter()));
-                senders.push(footprint.sender);
-            };
-            decode(share, first, take).unwrap();
-            senders
-        };
-        assert_eq!(senders_in(&encode(&checks)), [Some(7), None, Some(9)]);
-
-        let mut older: Share = codec::decode(&encode(&checks)).unwrap();
-        older.ranges.truncate(older.ranges.len() - 2 * size_of::<u64>());
-        assert_eq!(senders_in(&codec::encode(&older)), [None; 3]);
+    fn checks() -> [Check; 2] {
+        let keys = ConflictRanges::from_iter([ConflictRange::Key(b"key")]);
+        [(0, true), (3, false)].map(|(place, holds_turn)| {
+            let (reads, writes, stamped_prefixes) =
+                (keys.clone(), keys.clone(), vec!["kin".into()]);
+            Check {
+                place,
+                holds_turn,
+                sender: 7,
+                reads,
+                writes,
+                stamped_prefixes,
+                ..Check::default()
+            }
+        })
     }
 
     #[test]
-    fn a_share_of_any_length_has_all_its_ranges_or_is_malformed() {
-        let keys = ConflictRanges::from_iter([ConflictRange::Key(b"key")]);
-        let checks = [0, 1].map(|place| {
-            let (reads, writes) = (keys.clone(), keys.clone());
-            Check { place, holds_turn: true, sender: 7, reads, writes, ..Check::default() }
-        });
-        let mut share: Share = codec::decode(&encode(&checks)).unwrap();
-        let end = share.ranges.len() - 2 * size_of::<u64>();
-        let padded = Bytes::from([&share.ranges[..], &[0xff; 20]].concat());
-        let first = Versionstamp { version: Version(1), index: 0 };
-        for length in 0..=padded.len() {
-            share.ranges = padded.slice(..length);
-            let take = |place: u16, footprint: Footprint| {
-                assert!(footprint.reads.iter().eq(keys.iter()));
-                assert!(footprint.writes.expand().iter().eq(keys.iter()));
-                let is_told = length >= end + usize::from(place + 1) * size_of::<u64>();
-                assert_eq!(footprint.sender, is_told.then_some(7));
-            };
-            assert_eq!(decode(&codec::encode(&share), first, take).is_ok(), length >= end);
+    fn a_footprint_has_its_sender_if_it_holds_a_turn_and_the_last_stamp_that_it_was_given() {
+        let mut decoded = decode(&encode(&checks())).unwrap();
+        let senders = decoded.iter().map(|(place, it)| (*place, it.sender));
+        assert_eq!(Vec::from_iter(senders), [(0, Some(7)), (3, None)]);
+
+        let stamp = |index| Versionstamp { version: Version(9), index };
+        let (_, footprint) = &mut decoded[1];
+        footprint.stamp(stamp(0)..stamp(100));
+        footprint.stamp_as(stamp(4));
+        let [begin, end] = [4, 5].map(|index| [&b"kin"[..], &stamp(index).to_bytes()].concat());
+        let writes = [ConflictRange::Key(b"key"), ConflictRange::Span { begin: &begin, end: &end }];
+        assert!(footprint.writes.expand().iter().eq(writes));
+    }
+
+    #[test]
+    fn a_share_with_any_wrong_length_is_malformed() {
+        let whole = || codec::decode::<Share>(&encode(&checks())).unwrap();
+        for length in 0..whole().ranges.len() {
+            let share = Share { ranges: whole().ranges.slice(..length), ..whole() };
+            assert!(decode(&codec::encode(&share)).is_err());
         }
+        for stamped_bytes in (1..100).filter(|it| *it != whole().headers[1].stamped_bytes) {
+            let mut share = whole();
+            share.headers[1].stamped_bytes = stamped_bytes;
+            assert!(decode(&codec::encode(&share)).is_err());
+        }
+        let mut share = whole();
         share.headers[1].lengths = [usize::MAX; 4];
-        assert!(decode(&codec::encode(&share), first, |_, _| ()).is_err());
+        assert!(decode(&codec::encode(&share)).is_err());
     }
 }

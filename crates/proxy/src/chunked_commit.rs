@@ -33,10 +33,12 @@ impl Proxy {
         let commit_chunks = self.send_chunks(&mut transaction);
         if let Ok(Some(first)) = self.host.runtime.timeout(limit, commit_chunks).await {
             let delivery = Some(StagedChunk::Delivery { first });
-            let ordered = self.send(std::slice::from_ref(&transaction), delivery).await;
-            if !matches!(ordered, Err(Unordered::Never)) {
+            let mut outcome = Err(Unordered::Never);
+            let outgoing = self.pack(std::slice::from_ref(&transaction), delivery);
+            self.send(outgoing, |_, told| outcome = told).await;
+            if !matches!(outcome, Err(Unordered::Never)) {
                 probe("proxy: sent a commit's mutations ahead");
-                return self.answer(vec![transaction], ordered);
+                return self.answer(transaction, outcome);
             }
         }
         if self.failed.get() {
@@ -62,10 +64,10 @@ impl Proxy {
             let sent = self.host.runtime.now();
             let (mutations, is_last) =
                 transaction.send_ahead(settings.batch_bytes * percent / 100, due as usize);
-            let ordered = self.send(&[], Some(StagedChunk::Chunk { first, mutations }));
-            let (sender, committed) = oneshot::channel();
-            self.tasks.spawn(async { _ = sender.send(ordered.await) });
-            let batch_id = committed.await.ok()?.ok()?.batch_id;
+            let outgoing = self.pack(&[], Some(StagedChunk::Chunk { first, mutations }));
+            let (this, (sender, committed)) = (self.clone(), oneshot::channel());
+            self.tasks.spawn(async move { _ = sender.send(this.send(outgoing, |_, _| ()).await) });
+            let batch_id = committed.await.ok()??;
             self.on_large_payload(self.host.runtime.now() - sent);
             assert!(first < Some(batch_id), "chunks were committed out of order");
             let before = elapsed;

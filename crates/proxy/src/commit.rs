@@ -1,36 +1,32 @@
-//! Sending a payload: its mutations to a team of logs, its conflict ranges to the sequencer, and the
-//! answers back to the clients.
+//! A payload's way: its mutations to a team of logs ([`super::holders`]), its conflict ranges to the resolvers
+//! ([`super::checks`]), then a few bytes to the sequencer ([`super::orders`]), and the answers back to the clients.
 //!
-//! Both go at once, unless the mutations go first in [`super::pieces`], and the proxy has no part in
-//! anything after that. So no other proxy's commit ever waits for this one, except for [`super::room`].
+//! The first two go at once, unless the mutations go first in [`super::pieces`]. The proxy has no part in anything
+//! after an order. So no other proxy's commit ever waits for this one, except for [`super::room`].
 
-use std::{convert::Infallible, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
-use futures::{TryFutureExt, future::OptionFuture};
-use ledgerline_host::{memory::Share, payload_room::RECALL_INTERVAL};
+use futures::future::OptionFuture;
+use ledgerline_host::payload_room::RECALL_INTERVAL;
 use ledgerline_protocol::{
-    Versionstamp,
-    limits::COPIES,
+    BatchId,
     messages::{
         log::{Payload, PayloadId, Stage, StagedChunk},
         proxy::{Abort, CommitOutcome, Refusal},
-        sequencer::{Dropped, GetWatermark, Order, Ordered},
+        resolver::CheckId,
     },
-    routing::RoutingId,
+    share::Check,
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::{probe, provoke, race};
+use ledgerline_runtime::provoke;
 
 use super::{
-    Failed, Proxy, admission::OVERLOADED, queue::Queue, refused, transaction::Transaction,
+    Proxy, admission::OVERLOADED, holders::Holders, orders::Ordering, refused,
+    transaction::Transaction,
 };
 
-/// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
-const ORDER_TIMEOUTS: f32 = 6.0;
-/// A proxy whose payloads queue up blames no log until it has committed none for this long.
-const BACKLOG_PAUSE_MAX: Duration = Duration::from_millis(1500);
-
-/// Why a payload is not known to have committed.
+/// Why a transaction has no outcome from the order.
+#[derive(Clone, Copy)]
 pub(super) enum Unordered {
     /// It is in no batch, and never will be.
     Never,
@@ -42,56 +38,107 @@ pub(super) enum Unordered {
     Unknown,
 }
 
+pub(super) type Outcome = Result<CommitOutcome, Unordered>;
+
+/// All that is needed to send some transactions.
+pub(super) struct Outgoing {
+    payload: Payload,
+    checks: Vec<Check>,
+    bytes: usize,
+    holds_turn: bool,
+    /// Its site must be confirmed as the primary.
+    is_fenced: bool,
+    time_left: Duration,
+}
+
 impl Proxy {
-    /// Sends the transactions now, as one payload. The future answers them.
-    pub(super) fn commit(
-        self: &Rc<Self>,
-        transactions: Vec<Transaction>,
-    ) -> impl Future<Output = ()> + use<> {
-        let (ordered, this) = (self.send(&transactions, None), self.clone());
-        async move { this.answer(transactions, ordered.await) }
-    }
-
-    pub(super) fn answer(
-        &self,
-        transactions: Vec<Transaction>,
-        ordered: Result<Ordered, Unordered>,
-    ) {
-        let Ordered { batch_id, first_index, aborts } = match ordered {
-            Ok(ordered) => ordered,
-            Err(unordered) => {
-                let outcome = || match unordered {
-                    Unordered::Never => refused(Refusal::Unavailable),
-                    Unordered::TooSlow => CommitOutcome::NotCommitted(Abort::TooOld),
-                    Unordered::NoRoom => refused(OVERLOADED),
-                    Unordered::Unknown => CommitOutcome::Unknown,
-                };
-                return transactions.into_iter().for_each(|t| t.answer(&self.host, outcome()));
-            }
+    /// Sends the transactions as one payload, and answers them.
+    pub(super) async fn commit(self: Rc<Self>, transactions: Vec<Transaction>) {
+        let outgoing = self.pack(&transactions, None);
+        let mut unanswered = Vec::from_iter(transactions.into_iter().map(Some));
+        let answer = |place: u16, outcome| {
+            self.answer(unanswered[usize::from(place)].take().expect("answered once"), outcome)
         };
-        let mut aborts = aborts.into_iter().peekable();
-        for (transaction, index) in transactions.into_iter().zip(first_index..=u16::MAX) {
-            let outcome = match aborts.next_if(|(aborted, _)| *aborted == index) {
-                Some((_, abort)) => CommitOutcome::NotCommitted(abort),
-                None => {
-                    self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
-                    CommitOutcome::Committed(Versionstamp { version: batch_id.version, index })
-                }
-            };
-            transaction.answer(&self.host, outcome);
-        }
-        assert!(aborts.next().is_none(), "an abort matched no transaction of the payload");
+        self.send(outgoing, answer).await;
     }
 
-    /// Sends a payload now, or once there is room. The future, which must be run to its end, ends
-    /// once its batch is committed.
-    pub(super) fn send(
-        self: &Rc<Self>,
+    pub(super) fn answer(&self, transaction: Transaction, outcome: Outcome) {
+        let outcome = outcome.unwrap_or_else(|unordered| match unordered {
+            Unordered::Never => refused(Refusal::Unavailable),
+            Unordered::TooSlow => CommitOutcome::NotCommitted(Abort::TooOld),
+            Unordered::NoRoom => refused(OVERLOADED),
+            Unordered::Unknown => CommitOutcome::Unknown,
+        });
+        if let CommitOutcome::Committed(_) = outcome {
+            self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
+        }
+        transaction.answer(&self.host, outcome);
+    }
+
+    pub(super) fn pack(
+        &self,
         transactions: &[Transaction],
         chunked_commit: Option<StagedChunk>,
-    ) -> impl Future<Output = Result<Ordered, Unordered>> + use<> {
-        let (generation, began) = (self.id(), self.host.runtime.now());
-        let deadline = match chunked_commit {
+    ) -> Outgoing {
+        let payload = Payload {
+            transactions: transactions.iter().map(Transaction::writes).collect(),
+            chunked_commit,
+        };
+        Outgoing {
+            bytes: payload.bytes().max(transactions.iter().map(Transaction::bytes).sum()),
+            payload,
+            checks: (0..).zip(transactions).map(|(place, it)| it.check(place)).collect(),
+            holds_turn: transactions.iter().any(|transaction| transaction.holds_turn),
+            is_fenced: self.limit().is_some()
+                && transactions.iter().any(Transaction::needs_primary),
+            time_left: self.time_left(transactions),
+        }
+    }
+
+    /// Gives `answer` the outcome of each transaction, by its place. Returns the last batch that had a part of the
+    /// payload, once that is committed. It must be run to its end.
+    pub(super) async fn send(
+        self: &Rc<Self>,
+        outgoing: Outgoing,
+        mut answer: impl FnMut(u16, Outcome),
+    ) -> Option<BatchId> {
+        let confirmation = outgoing.is_fenced.then(|| self.confirm_site()).flatten();
+        let (is_withheld, mut withheld) = (confirmation.is_some(), Vec::new());
+        let (began, count) = (self.host.runtime.now(), outgoing.checks.len());
+        let numbers = self.queue.update(|queue| queue.on_sending(outgoing.bytes, count));
+        let mut on_outcome = |place, outcome| match is_withheld {
+            true => withheld.push((place, outcome)),
+            false => answer(place, outcome),
+        };
+        let sent = self.stage_and_order(outgoing, numbers, &mut on_outcome).await;
+        let time = if sent.is_ok() { self.host.runtime.now() - began } else { Duration::ZERO };
+        self.queue.update(|queue| queue.on_settled(numbers.0, time));
+        if let Err(unordered) = sent {
+            (0..count as u16).for_each(|place| on_outcome(place, Err(unordered)));
+        }
+        let last_batch = sent.ok().flatten();
+        let confirmation = confirmation.filter(|_| last_batch.is_some());
+        let is_unconfirmed = OptionFuture::from(confirmation).await == Some(false);
+        for (place, outcome) in withheld {
+            answer(
+                place,
+                outcome
+                    .and_then(|it| if is_unconfirmed { Err(Unordered::Unknown) } else { Ok(it) }),
+            );
+        }
+        last_batch
+    }
+
+    /// After an error, nothing has been ordered or answered.
+    async fn stage_and_order(
+        self: &Rc<Self>,
+        Outgoing { payload, checks, bytes, holds_turn, is_fenced, time_left }: Outgoing,
+        (sequence, settled_below): (u64, u64),
+        answer: &mut impl FnMut(u16, Outcome),
+    ) -> Result<Option<BatchId>, Unordered> {
+        let (id, team) = (PayloadId { proxy: self.index, sequence }, self.team_in_turn());
+        let (runtime, began) = (&self.host.runtime, self.host.runtime.now());
+        let deadline = match payload.chunked_commit {
             Some(StagedChunk::Delivery { first }) if provoke("proxy: was late with a delivery") => {
                 Some(first.version)
             }
@@ -100,115 +147,58 @@ impl Proxy {
             }
             _ => None,
         };
-        let is_chunked = chunked_commit.is_some();
-        let is_fenced =
-            self.limit().is_some() && transactions.iter().any(Transaction::needs_primary);
-        let confirmation = is_fenced.then(|| self.confirm_site()).flatten();
-        let payload = Payload {
-            transactions: transactions.iter().map(Transaction::writes).collect(),
-            chunked_commit,
+        let is_chunked = payload.chunked_commit.is_some();
+        let mut room = match self.take_room(bytes) {
+            Some(room) => room,
+            None => {
+                self.letting_others_pass(bytes, self.await_room((id, team), bytes, time_left))
+                    .await?
+            }
         };
-        let bytes = payload.bytes().max(transactions.iter().map(Transaction::bytes).sum());
-        let (sequence, settled_below) =
-            self.queue.update(|queue| queue.on_sending(bytes, transactions.len()));
-        let id = PayloadId { proxy: self.index, sequence };
-        let team = self.team_in_turn();
-        let stage = Stage { generation, id, settled_below, payload };
-        let staging = match self.take_room(bytes) {
-            Some(room) => Ok((room, self.begin_staging(team, &stage))),
-            None => Err(stage),
-        };
-        let is_staged = matches!(staging, Ok((_, None)));
-        let time_left = (!is_staged).then(|| self.time_left(transactions));
-        if !is_staged {
-            self.queue.update(|queue| queue.bytes_in_pieces += bytes);
-        }
+        let waited = runtime.now() - began;
 
-        let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
-        let checks = Vec::from_iter(checks);
-        let order = Order {
-            generation,
-            payload: id,
-            settled_below,
-            team,
-            transactions: transactions.len().try_into().expect("a payload is within its limit"),
-            bytes,
-            is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
-            is_chunked,
-            deadline,
-            routing: RoutingId::default(),
-            shares: Vec::new(),
-        };
-
-        let this = self.clone();
-        async move {
-            let settle_unordered = |it: &mut Queue| it.on_settled(sequence, Duration::ZERO);
-            let mut time_left = time_left.unwrap_or_default();
-            let mut waited = Duration::ZERO;
-            let (mut room, transfer) = match staging {
-                Ok(begun) => begun,
-                Err(stage) => {
-                    let room = this.await_room((id, team), bytes, time_left).await;
-                    waited = this.host.runtime.now() - began;
-                    time_left = time_left.saturating_sub(waited);
-                    let begun = room.map(|room| (room, this.begin_staging(team, &stage)));
-                    if !matches!(begun, Ok((_, Some(_)))) {
-                        this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
+        let stage = Stage { generation: self.id(), id, settled_below, payload };
+        let transfer = self.stage_in_pieces(team, &stage);
+        let mut holders = match &transfer {
+            None => self.stage(team, stage),
+            Some(transfer) => {
+                drop(stage);
+                let carrier = |log: &Peer| log.fallback(&self.host.rpc).unwrap_or(log.clone());
+                room.settle_over(self.transfer_lines[team].iter().map(|(log, _)| carrier(log)));
+                let staged =
+                    self.await_transfer(transfer, &mut room, time_left.saturating_sub(waited));
+                match self.letting_others_pass(bytes, staged).await {
+                    Ok(members) => Holders::known(team, sequence, members.into_iter()),
+                    Err(unordered) => {
+                        transfer.stop();
+                        self.give_up_room(room).await;
+                        return Err(unordered);
                     }
-                    begun.inspect_err(|_| this.queue.update(settle_unordered))?
-                }
-            };
-            let (routing, shares) = this.split(&checks, bytes).await;
-            if let Some(begun) = &transfer {
-                let carrier = |log: &Peer| log.fallback(&this.host.rpc).unwrap_or(log.clone());
-                room.settle_over(this.transfer_lines[team].iter().map(|(log, _)| carrier(log)));
-                let staged = this.await_transfer(begun, &mut room, time_left).await;
-                this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
-                if let Err(unordered) = staged {
-                    drop(transfer);
-                    this.queue.update(settle_unordered);
-                    this.give_up_room(room).await;
-                    return Err(unordered);
                 }
             }
-            // Watches show all that is committed, so it is not enough to withhold the answer.
-            let deadline = deadline.into_iter().chain(this.limit().filter(|_| is_fenced)).min();
-            let reply = this.order(Order { routing, shares, deadline, ..order }, &checks);
-            let reply = race(reply, async { match this.watch_sequencer().await {} });
-            let failure = |error| this.fail(&this.sequencer, format!("{error}, as sequencer"));
-            let reply = this.unless_failed(reply.map_err(failure)).await;
-            this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
-            room.on_settled();
-            match reply {
-                Ok(Ok(ordered)) => {
-                    let is_in_time = deadline.is_none_or(|last| ordered.batch_id.version <= last);
-                    assert!(is_in_time, "committed chunks that the logs may have forgotten");
-                    this.raise_watermark(ordered.batch_id);
-                    this.last_committed.set(this.host.runtime.now());
-                    if waited >= RECALL_INTERVAL {
-                        this.on_recaller_committed(bytes, this.host.runtime.now() - began - waited);
-                    }
-                    drop((room, transfer));
-                    match OptionFuture::from(confirmation).await {
-                        Some(false) => Err(Unordered::Unknown),
-                        _ => Ok(ordered),
-                    }
-                }
-                Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),
-                Ok(Err(Dropped::Unstaged(log))) => {
-                    let now = this.host.runtime.now();
-                    // If the links are broken and not just full, a later payload will show that.
-                    let is_backlog = this.queue.read(Queue::payloads_in_flight) > 0
-                        && now - this.last_committed.get() < BACKLOG_PAUSE_MAX;
-                    if !is_backlog && !this.host.rpc.has_awaited_handshake(&log, now - began) {
-                        this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
-                    }
-                    Err(Unordered::Never)
-                }
-                Ok(Err(Dropped::Rerouted(_))) => unreachable!("such an order is sent again"),
-                Err(Failed) => Err(Unordered::Unknown),
-            }
+        };
+        let checking = self.check(CheckId { payload: id, attempt: 0 }, &checks, bytes).await;
+        self.await_holders(&mut holders, bytes).await.inspect_err(|_| room.on_settled())?;
+
+        // Watches show all that is committed, so it is not enough to withhold the answer.
+        let deadline = deadline.into_iter().chain(self.limit().filter(|_| is_fenced)).min();
+        let ordering =
+            Ordering { id, team, bytes, holds_turn, is_chunked, deadline, began, checks };
+        let last_batch = self.order_all(&ordering, checking, &mut holders, answer).await;
+        room.on_settled();
+        self.note_punctual(holders);
+        if last_batch.is_some() && waited >= RECALL_INTERVAL {
+            self.on_recaller_committed(bytes, runtime.now() - began - waited);
         }
+        Ok(last_batch)
+    }
+
+    /// Room and pieces may take seconds, for which smaller payloads need not wait.
+    async fn letting_others_pass<T>(&self, bytes: usize, wait: impl Future<Output = T>) -> T {
+        self.queue.update(|queue| queue.bytes_in_pieces += bytes);
+        let outcome = wait.await;
+        self.queue.update(|queue| queue.bytes_in_pieces -= bytes);
+        outcome
     }
 
     /// Until all of the transactions are too old to commit.
@@ -220,47 +210,5 @@ impl Proxy {
         };
         let youngest = transactions.iter().map(age).min().unwrap_or_default();
         Duration::from_micros(self.host.settings.window_versions).saturating_sub(youngest)
-    }
-
-    /// Complains once nothing at all is known to have been committed for a while.
-    async fn watch_sequencer(&self) -> Infallible {
-        // This proxy may have no other request by whose answer it would learn of commits.
-        let ask = async {
-            let request = GetWatermark { generation: self.id() };
-            loop {
-                self.host.runtime.sleep(self.host.timeouts(ORDER_TIMEOUTS) / 3).await;
-                if let Ok(watermark) = self.sequencer.call(&request).await {
-                    self.raise_watermark(watermark);
-                }
-            }
-        };
-        let (sequencer, symptom) = (&self.sequencer, "keeps a proxy waiting, as sequencer");
-        let (done, reached) = (|| self.watermark.get().number.0, || sequencer.requests_reached());
-        let late = self.complainer.watch_queue(
-            sequencer.address(),
-            symptom,
-            ORDER_TIMEOUTS,
-            done,
-            reached,
-        );
-        race(ask, late).await
-    }
-
-    /// A fourth log that has far more unread than is in flight is behind the three that commit. It
-    /// goes without, so that it cannot fill this node's memory.
-    pub(super) fn stage(&self, team: usize, stage: &Stage) {
-        let slack = self.host.settings.memory(Share::CommitQueue) / 2;
-        let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
-        let mut spare = self.log_teams[team].len() - COPIES;
-        let keeping_up = self.log_teams[team].iter().filter(|log| {
-            let is_left_out =
-                spare > 0 && (log.unsent_bytes() > unsent_max || provoke("proxy: left out a log"));
-            if is_left_out {
-                probe("proxy: left out a log that was far behind");
-                spare -= 1;
-            }
-            !is_left_out
-        });
-        Peer::notify(keeping_up, stage);
     }
 }

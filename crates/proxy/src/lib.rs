@@ -1,16 +1,19 @@
 //! The proxy: the clients' entry point to one generation's pipeline.
 //!
 //! It hands out read versions ([`read_version`]), gathers commits into payloads ([`queue`]) for the
-//! logs and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost
+//! logs, the resolvers and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost
 //! ([`resolve`]). Under load, [`admission`] decides who waits, and very large commits go as
 //! [`chunked_commit`].
 //!
-//! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
+//! The first thing that goes wrong with the logs or the sequencer *fails* a proxy: it complains to the
 //! controller, refuses new work, and answers "unknown" for the commits that are under way.
 
 mod admission;
+mod checks;
 mod chunked_commit;
 mod commit;
+mod holders;
+mod orders;
 mod pieces;
 mod probes;
 mod queue;
@@ -24,6 +27,7 @@ mod transaction;
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeSet,
     convert::Infallible,
     fmt::Display,
     rc::Rc,
@@ -31,6 +35,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use ledgerline_host::{
     Host,
     health::Complainer,
@@ -82,7 +87,16 @@ pub struct Proxy {
     /// Whether the last payload that went in pieces, or may have had loans recalled, was slow.
     is_slow: Cell<bool>,
     link_test: LinkTest,
-    rounds: Cell<usize>,
+    /// For each team, a bit for each member that had the last payload in time.
+    punctual_logs: Vec<Cell<u8>>,
+    /// The sequence numbers of the payloads that wait for three logs' word.
+    awaiting_holders: RefCell<BTreeSet<u64>>,
+    /// How many have begun.
+    rounds: Signal<u64>,
+    /// An order waits for the next round.
+    is_round_wanted: Signal<bool>,
+    /// How many rounds have gone to the logs.
+    teams_asked: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<BatchId>,
@@ -133,7 +147,11 @@ impl Proxy {
             borrowable: Semaphore::new(PARTS_OF_A_PROXY_MAX as usize).into(),
             is_slow: Cell::default(),
             link_test: LinkTest::default(),
-            rounds: Cell::default(),
+            punctual_logs: vec![Cell::new(u8::MAX); generation.logs.teams.len()],
+            awaiting_holders: RefCell::default(),
+            rounds: Signal::default(),
+            is_round_wanted: Signal::default(),
+            teams_asked: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
             resolve_lines: ClientLines::new(resolve::RESOLVES_AT_ONCE),
@@ -156,7 +174,8 @@ impl Proxy {
     async fn run(self: Rc<Self>) {
         let work = async {
             let rounds = race(seldom(self.serve_confirming_readers()), seldom(self.begin_rounds()));
-            let upkeep = race(seldom(self.drive_admission_queues()), seldom(self.follow_routes()));
+            let routes = race(self.follow_routes(), self.follow_routing());
+            let upkeep = race(seldom(self.drive_admission_queues()), seldom(routes));
             match race(rounds, upkeep).await {}
         };
         let failed = self.failed.wait_until(|failed| *failed);
@@ -173,27 +192,47 @@ impl Proxy {
         }
     }
 
-    /// A round takes the read versions and the commits that wait, so that both share their writes to
-    /// the sequencer and the logs.
+    /// A round takes the read versions, the commits and the orders that wait, so that all share their writes to
+    /// the other roles.
     async fn begin_rounds(self: &Rc<Self>) -> Infallible {
         let mut pacer = Pacer::new(&self.host.runtime, Duration::ZERO);
         loop {
             let full_bytes = self.host.settings.batch_bytes.min(self.payload_bytes_max());
             let commits = self.queue.wait_until(|queue| queue.can_send(full_bytes));
-            race(self.readers.wait_until(Readers::can_begin_round), commits).await;
+            let orders = self.is_round_wanted.wait_until(|is_wanted| *is_wanted);
+            race(self.readers.wait_until(Readers::can_begin_round), race(commits, orders)).await;
             let load_percent = self.host.directives.read(|directives| directives.load_percent);
             pacer.set_interval(rounds::of_proxy(self.routes.proxies.get(), load_percent));
             pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
-            self.rounds.update(|rounds| rounds + 1);
-            if self.readers.read(Readers::can_begin_round) {
+            // First, so that the orders are queued before anything is written.
+            self.is_round_wanted.set(false);
+            self.rounds.update(|rounds| *rounds += 1);
+            let has_readers = self.readers.read(Readers::can_begin_round);
+            let has_commits = self.queue.read(|queue| queue.can_send(full_bytes));
+            self.teams_asked.update(|count| count + usize::from(has_readers || has_commits));
+            if has_readers {
                 self.tasks.spawn(self.serve_readers(Some(self.team_in_turn())));
             }
-            if self.queue.read(|queue| queue.can_send(full_bytes)) {
+            if has_commits {
                 let transactions = self.queue.update(|queue| queue.take(full_bytes));
                 self.observe_ages(&transactions);
-                self.tasks.spawn(self.commit(transactions));
+                let mut commit = Box::pin(self.clone().commit(transactions));
+                if (&mut commit).now_or_never().is_none() {
+                    self.tasks.spawn(commit);
+                }
             }
         }
+    }
+
+    /// Returns the count of rounds so far.
+    fn ask_for_round(&self) -> u64 {
+        self.is_round_wanted.set(true);
+        self.rounds.get()
+    }
+
+    /// It is the only proxy, and shares the sequencer's process.
+    fn is_lone(&self) -> bool {
+        self.routes.proxies.get() == 1 && self.sequencer.address() == self.host.address()
     }
 
     /// How long the oldest commit that waits for a payload has done so, now or when last asked,
@@ -239,7 +278,7 @@ impl Proxy {
 
     /// The team that this round's messages go to.
     fn team_in_turn(&self) -> usize {
-        (self.index + self.rounds.get()) % self.log_teams.len()
+        (self.index + self.teams_asked.get()) % self.log_teams.len()
     }
 
     fn raise_watermark(&self, watermark: BatchId) {

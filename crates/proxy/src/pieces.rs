@@ -47,6 +47,10 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
+    pub fn stop(&self) {
+        self.state.update(|state| state.is_over = true);
+    }
+
     /// What three logs have.
     fn progress_bytes(&self) -> usize {
         let mut delivered = Vec::from_iter(self.delivered_bytes.iter().map(Cell::get));
@@ -83,22 +87,13 @@ impl State {
 
 impl Drop for Transfer {
     fn drop(&mut self) {
-        self.state.update(|state| state.is_over = true);
+        self.stop();
     }
 }
 
 impl Proxy {
-    /// `None` if the payload has gone whole.
-    pub(super) fn begin_staging(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
-        let transfer = self.stage_in_pieces(team, stage);
-        if transfer.is_none() {
-            self.stage(team, stage);
-        }
-        transfer
-    }
-
     /// Begins to send the payload, if it should go in pieces.
-    fn stage_in_pieces(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
+    pub(super) fn stage_in_pieces(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
         let piece_bytes = match has_large_part(&stage.payload) {
             true => PIECE_BYTES,
             false if provoke("proxy: sent a small payload in pieces") => {
@@ -159,13 +154,13 @@ impl Proxy {
         Some(Transfer { team, began, state, bytes: total_bytes, delivered_bytes })
     }
 
-    /// Ends once three logs have the payload, after `limit`, or if it trickles while its `room` is recalled.
+    /// Ends with the members that have the payload once those are three, after `limit`, or if it trickles while its `room` is recalled.
     pub(super) async fn await_transfer(
         self: &Rc<Self>,
         transfer @ Transfer { team, began, state, .. }: &Transfer,
         room: &mut Room,
         limit: Duration,
-    ) -> Result<(), Unordered> {
+    ) -> Result<Vec<usize>, Unordered> {
         let (runtime, logs) = (&self.host.runtime, &self.log_teams[*team]);
         let is_decided =
             |it: &State| it.holders.len() >= COPIES || logs.len() - it.failures.len() < COPIES;
@@ -189,7 +184,7 @@ impl Proxy {
         let (holders, failures) = state.read(|it| (it.holders.clone(), it.failures.clone()));
         let (member, symptom) = match holders[..] {
             _ if self.failed.get() => return Err(Unordered::Never),
-            _ if holders.len() >= COPIES => return Ok(()),
+            _ if holders.len() >= COPIES => return Ok(holders.iter().map(|it| it.0).collect()),
             _ if logs.len() - failures.len() < COPIES => failures[0].clone(),
             [(first, _), (second, at)]
                 if runtime.now() - *began

@@ -7,17 +7,16 @@
 //! would bring every transaction to the last resolver. Writes there are rare, so they go to every
 //! resolver, and such a read can then go to one that the transaction visits anyway.
 //!
-//! A versionstamped key is not known yet, so it goes to every resolver whose keys it could be among.
+//! A versionstamped key is not known yet, so the part before its stamp goes to every resolver whose keys it could be among.
 //!
-//! All shares travel in one message, so what goes to several resolvers must be short. A long bound
-//! is cut at the partition's edge. Versionstamped keys go as the part before the stamp, which is the
-//! same for most, and is no longer than the edge that they straddle.
+//! What goes to several resolvers must be short, or a payload would take many times its size. A long bound is cut at
+//! the partition's edge, and a prefix is no longer than the edge that it straddles.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, ResolverPartition, Version,
-    Versionstamp, routing::Routing, share::Check,
+    ConflictRange, ConflictRanges, KEYSPACE_END, Key, ResolverPartition, Version, Versionstamp,
+    routing::Routing, share::Check,
 };
 
 /// A bound up to this long is copied as it is. No partition's edge is longer.
@@ -59,14 +58,8 @@ impl Partitions {
                 shares[home].push(whole);
                 continue;
             }
-            let (mut stamped_keys, mut straddling) = (Vec::new(), BTreeSet::new());
-            for template in &whole.stamped_keys {
-                let (_, offset) = Mutation::stamp_template(template).expect("validated on arrival");
-                match self.of_template(template).into_inner() {
-                    (first, last) if first == last => stamped_keys.push((first, template)),
-                    (first, last) => _ = straddling.insert((first, last, template.slice(..offset))),
-                }
-            }
+            let stamped = whole.stamped_prefixes.iter().map(|it| (it, self.of_stamped(it)));
+            let stamped = Vec::from_iter(stamped);
             for (partition, share) in shares.iter_mut().enumerate().take(last + 1).skip(home) {
                 let reads = self.keep(partition, &whole.reads, |read| {
                     self.of_read(read)
@@ -75,20 +68,11 @@ impl Partitions {
                 let is_written = |write: ConflictRange| self.of_write(write).contains(&partition);
                 let writes = self.keep(partition, &whole.writes, is_written);
                 let unlisted = self.keep(partition, &whole.unlisted, is_written);
-                let own = stamped_keys.iter().filter(|(only, _)| *only == partition);
-                let stamped_keys = Vec::from_iter(own.map(|&(_, template)| template.clone()));
-                let own = straddling.iter().filter(|it| (it.0..=it.1).contains(&partition));
-                let stamped_prefixes = Vec::from_iter(own.map(|(.., prefix)| prefix.clone()));
-                let is_stamped = !(stamped_keys.is_empty() && stamped_prefixes.is_empty());
+                let own = stamped.iter().filter(|(_, partitions)| partitions.contains(&partition));
+                let stamped_prefixes = Vec::from_iter(own.map(|&(prefix, _)| prefix.clone()));
+                let is_stamped = !stamped_prefixes.is_empty();
                 if is_stamped || !(reads.is_empty() && writes.is_empty() && unlisted.is_empty()) {
-                    share.push(Check {
-                        reads,
-                        writes,
-                        unlisted,
-                        stamped_keys,
-                        stamped_prefixes,
-                        ..whole
-                    });
+                    share.push(Check { reads, writes, unlisted, stamped_prefixes, ..whole });
                 }
             }
         }
@@ -119,7 +103,7 @@ impl Partitions {
     /// From the first partition that a transaction needs to the last.
     fn visited_by(
         &self,
-        Check { reads, writes, unlisted, stamped_keys, .. }: &Check,
+        Check { reads, writes, unlisted, stamped_prefixes, .. }: &Check,
     ) -> RangeInclusive<usize> {
         if self.0.len() == 1 {
             return 0..=0;
@@ -127,17 +111,15 @@ impl Partitions {
         let reads = reads.iter().filter_map(|read| self.of_read(read));
         let all =
             reads.chain(writes.iter().chain(unlisted.iter()).map(|write| self.of_write(write)));
-        let all = all.chain(stamped_keys.iter().map(|template| self.of_template(template)));
+        let all = all.chain(stamped_prefixes.iter().map(|prefix| self.of_stamped(prefix)));
         all.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())).unwrap_or(0..=0)
     }
 
-    fn of_template(&self, template: &[u8]) -> RangeInclusive<usize> {
-        let [first, last] = [(0, 0), (u64::MAX, u16::MAX)].map(|(version, index)| {
-            let stamp = Versionstamp { version: Version(version), index };
-            let key = Mutation::stamped(template, stamp).expect("validated on arrival");
-            self.of_write(ConflictRange::Key(&key))
+    fn of_stamped(&self, prefix: &[u8]) -> RangeInclusive<usize> {
+        let [begin, end] = [0, u64::MAX].map(|version| {
+            [prefix, &Versionstamp { version: Version(version), index: 0 }.to_bytes()].concat()
         });
-        *first.start().min(last.start())..=*last.end()
+        self.of_write(ConflictRange::Span { begin: &begin, end: &end })
     }
 
     /// `None` if any one will do.
@@ -236,9 +218,7 @@ mod tests {
     ) -> bool {
         let shares = partitions.partition([check].into_iter());
         let verdicts = shares.iter().zip(checkers).flat_map(|(checks, checker)| {
-            let mut footprints = Vec::new();
-            share::decode(&share::encode(checks), first, |_, it| footprints.push(it)).unwrap();
-            checker.check(first.version, &footprints)
+            checker.check(first.version, &share::footprints(checks, first))
         });
         verdicts.filter(|verdict| *verdict != Verdict::Pass).count() == 0
     }
@@ -259,12 +239,9 @@ mod tests {
             let checker = |_| Checker::new(Version(0), u64::MAX, u64::MAX).listing_from(list_bytes_min);
             let mut checkers = Vec::from_iter(partitions.0.iter().map(checker));
             let stamp = |index| Versionstamp { version: VERSION, index };
-            let template = |(before, after): &(Vec<u8>, Vec<u8>)| {
-                let offset = (before.len() as u32).to_le_bytes();
-                Key::from([before, &[0; Versionstamp::BYTES][..], after, &offset].concat())
-            };
-            let (place, stamped_keys) = (index.min(1), stamped.iter().map(template).collect());
-            let writer = Check { place, writes: writes.clone(), stamped_keys, ..Check::default() };
+            let stamped_prefixes = stamped.iter().map(|(before, _)| before.clone().into()).collect();
+            let place = index.min(1);
+            let writer = Check { place, writes: writes.clone(), stamped_prefixes, ..Check::default() };
             prop_assert!(passes(&partitions, &mut checkers, writer, stamp(index - place)));
 
             for (reads, later) in readers.into_iter().zip(1..) {
@@ -287,8 +264,7 @@ mod tests {
     #[test]
     fn a_versionstamped_key_goes_wherever_it_could_fall() {
         let partitions = Partitions([&b""[..], b"log/", b"log/\x01", b"m"].map(Key::from).into());
-        let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
-        let check = Check { stamped_keys: vec![template.into()], ..Check::default() };
+        let check = Check { stamped_prefixes: vec!["log/".into()], ..Check::default() };
         let shares = partitions.partition([check].into_iter());
         assert_eq!(Vec::from_iter(shares.iter().map(Vec::len)), [0, 1, 1, 0]);
     }

@@ -42,7 +42,8 @@ pub struct Summary {
     has_unbounded_operations: bool,
     clears: usize,
     unlisted: ConflictRanges,
-    stamped_keys: Vec<Key>,
+    /// What precedes the versionstamp in each key that has one.
+    stamped_prefixes: Vec<Key>,
 }
 
 impl Prepared for Inspected {
@@ -64,9 +65,12 @@ impl Summary {
             summary.has_unbounded_operations |= cost_beyond_a_write(kind) == UNBOUNDED_BYTES;
             summary.clears += usize::from(matches!(kind, Clear | ClearRange));
             if kind == SetVersionstampedKey {
-                summary.stamped_keys.push(mutations.packed().slice_ref(key));
+                let (_, offset) = Mutation::stamp_template(key).expect("it has been validated");
+                summary.stamped_prefixes.push(mutations.packed().slice_ref(&key[..offset]));
             }
         }
+        summary.stamped_prefixes.sort_unstable();
+        summary.stamped_prefixes.dedup();
         summary
     }
 }
@@ -272,8 +276,7 @@ impl Transaction {
             reads: reads.finish(),
             writes: self.writes.clone(),
             unlisted: self.summary.unlisted.clone(),
-            stamped_keys: self.summary.stamped_keys.clone(),
-            stamped_prefixes: Vec::new(),
+            stamped_prefixes: self.summary.stamped_prefixes.clone(),
         }
     }
 }

@@ -10,11 +10,11 @@ use ledgerline_runtime::{probe, provoke};
 
 use super::{history::History, lists::Lists};
 
-/// Every later commit waits while a batch is checked, and a read with an old version may have to be
-/// compared with thousands of writes. So the reads of one batch get this many comparisons, about
+/// Every later check waits while a share is checked, and a read with an old version may have to be
+/// compared with thousands of writes. So the reads of one share get this many comparisons, about
 /// 20 ms' worth, and each transaction a few more. One that needs more is refused as too old: with a
 /// newer read version it has fewer writes to be compared with.
-const BATCH_COST_MAX: usize = 2 << 20;
+const SHARE_COST_MAX: usize = 2 << 20;
 const OWN_COST_MAX: usize = 4 << 10;
 /// Ordered reads are checked together if they take this part of what a list of writes must.
 const ORDERED_READS_DIVISOR: usize = 32;
@@ -23,7 +23,7 @@ const PROBE_COST_MAX: usize = 512;
 /// What it takes to find a probe's buckets, in comparisons.
 const PROBE_COST_MIN: usize = 16;
 
-/// The resolver's rule, with no I/O: takes batches in order and gives their verdicts.
+/// The writes that have been ordered, and what they mean for a read.
 pub struct Checker {
     history: History,
     lists: Lists,
@@ -58,43 +58,48 @@ impl Checker {
         self.window.floor = self.window.floor.max(floor);
     }
 
-    /// A transaction also conflicts with those that passed before it in the same batch.
-    pub fn check(&mut self, version: Version, transactions: &[Footprint]) -> Vec<Verdict> {
-        self.check_unless(version, transactions, |_| None)
+    pub fn newest(&self) -> Version {
+        self.window.newest
     }
 
-    /// Like [`Self::check`], but a transaction also conflicts over any range that `reserved_range`
-    /// names.
-    pub fn check_unless(
-        &mut self,
-        version: Version,
-        transactions: &[Footprint],
-        reserved_range: impl Fn(&Footprint) -> Option<KeyRange>,
-    ) -> Vec<Verdict> {
+    /// The verdicts on a batch whose order is known beforehand. Checking candidates and settling their races must
+    /// never pass a transaction that this refuses.
+    pub fn check(&mut self, version: Version, transactions: &[Footprint]) -> Vec<Verdict> {
+        self.advance(version);
+        let mut cost = 0;
+        let check = |transaction| {
+            // Nobody can have seen this batch's writes, whatever read version they claim.
+            let verdict = self.judge(transaction, version.minus(1), &mut cost);
+            if verdict == Verdict::Pass {
+                self.record(version, std::slice::from_ref(transaction));
+            }
+            verdict
+        };
+        transactions.iter().map(check).collect()
+    }
+
+    /// There are no more writes below `version`.
+    pub fn advance(&mut self, version: Version) {
+        if version == self.window.newest {
+            return;
+        }
         let evicted_bytes = self.window.advance(version);
         self.history.forget_through(self.window.floor);
         self.history.hasten(evicted_bytes);
         self.lists.forget_through(self.window.floor);
         self.unlisted.forget_through(self.window.floor);
         self.unlisted.hasten(evicted_bytes);
-        let (mut recorded_bytes, mut cost) = (0, 0);
-        let mut verdicts = Vec::with_capacity(transactions.len());
+    }
+
+    pub fn record(&mut self, version: Version, transactions: &[Footprint]) {
+        self.advance(version);
+        let mut bytes = 0;
         for transaction in transactions {
-            let verdict = match self.judge(version, transaction, &mut cost) {
-                Verdict::Pass => {
-                    reserved_range(transaction).map_or(Verdict::Pass, Verdict::Conflict)
-                }
-                refusal => refusal,
-            };
-            if verdict == Verdict::Pass {
-                recorded_bytes += self.record(&transaction.writes, version);
-                transaction.unlisted.iter().for_each(|write| self.unlisted.record(write, version));
-            }
-            verdicts.push(verdict);
+            bytes += self.record_writes(&transaction.writes, version);
+            transaction.unlisted.iter().for_each(|write| self.unlisted.record(write, version));
         }
-        recorded_bytes += self.unlisted.take_growth();
-        self.window.charge((recorded_bytes + self.history.take_growth()) as u64);
-        verdicts
+        self.window
+            .charge((bytes + self.unlisted.take_growth() + self.history.take_growth()) as u64);
     }
 
     /// Which of the ranges are sure to have no write since their base, among the keys of `own`.
@@ -139,7 +144,7 @@ impl Checker {
     }
 
     /// Returns the bytes that the writes take as a list. The history counts those that are filed.
-    fn record(&mut self, writes: &PrefixedRanges, version: Version) -> usize {
+    fn record_writes(&mut self, writes: &PrefixedRanges, version: Version) -> usize {
         let group = writes.borrowed();
         if group.bytes() < self.lists.bytes_min && self.history.record_group(group, version) {
             return 0;
@@ -158,15 +163,20 @@ impl Checker {
         filed.or_else(|| self.lists.conflict(reads, version, cost, cost_max))
     }
 
-    fn judge(&mut self, version: Version, transaction: &Footprint, cost: &mut usize) -> Verdict {
+    /// It can have seen no write after `seen_max`. `cost` counts the comparisons for its whole share.
+    pub fn judge(
+        &mut self,
+        transaction: &Footprint,
+        seen_max: Version,
+        cost: &mut usize,
+    ) -> Verdict {
         let Some(read_version) = transaction.read_version else { return Verdict::Pass };
         if read_version < self.window.floor {
             probe("resolver: a read version was too old");
             return Verdict::TooOld;
         }
-        // Nobody can have seen this batch's writes, whatever read version they claim.
-        let seen = read_version.min(version.minus(1));
-        let (reads, cost_max) = (&transaction.reads, BATCH_COST_MAX.max(*cost) + OWN_COST_MAX);
+        let (seen, reads, cost_max) =
+            (read_version.min(seen_max), &transaction.reads, cost_max(*cost));
         let are_many = reads.packed().len() >= self.lists.bytes_min / ORDERED_READS_DIVISOR;
         let mut check = |reads: &[ConflictRange]| match self.conflict(reads, seen, cost, cost_max) {
             Some(read) => Some(Verdict::Conflict(read.to_key_range())),
@@ -182,6 +192,11 @@ impl Checker {
         };
         refusal.unwrap_or(Verdict::Pass)
     }
+}
+
+/// Where a transaction gives up, if those before it in its share have taken `cost`.
+pub fn cost_max(cost: usize) -> usize {
+    SHARE_COST_MAX.max(cost) + OWN_COST_MAX
 }
 
 /// Decides how far back the history reaches.
@@ -215,9 +230,10 @@ impl Window {
     }
 
     fn charge(&mut self, bytes: u64) {
-        if bytes > 0 {
-            self.batches.push_back((self.newest, bytes));
-            self.bytes += bytes;
+        match self.batches.back_mut() {
+            Some((version, charged)) if *version == self.newest => *charged += bytes,
+            _ => self.batches.extend((bytes > 0).then_some((self.newest, bytes))),
         }
+        self.bytes += bytes;
     }
 }

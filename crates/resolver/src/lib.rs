@@ -1,31 +1,36 @@
 //! The resolver: refuses each transaction that read something which was written after its read
 //! version.
 //!
-//! Batches may come in any order, and are checked strictly in number order. The
-//! resolver keeps nothing on disk. A new generation's resolvers start with no history, and refuse
-//! every read version from before the generation's opening.
+//! Proxies send their shares straight here, and each is answered on arrival, before it has a place in the order
+//! ([`validator`]). A transaction that passes is one of the [`candidates`] until a *cut* from the sequencer tells its
+//! outcome. If it commits, its writes then enter the [`history`]. Where two candidates clash, the resolver only names
+//! the *race*, and the sequencer settles it by the order. So nobody waits for a candidate whose proxy has stalled, and
+//! nothing waits for a resolver but the transactions with its keys.
 //!
-//! With several resolvers, each sees only its own keys, so it may record the writes of a
-//! transaction that another refuses. That can cause a needless conflict later, never a missed one.
-//! Which keys those are may change from one batch to the next: see [`ledgerline_protocol::routing`].
+//! The resolver keeps nothing on disk. A new generation's resolvers start with no history, and refuse every read version
+//! from before the generation's opening. With several, each sees only its own keys. Which those are may change from
+//! one cut to the next: see [`ledgerline_protocol::routing`].
 
+mod candidates;
 mod checker;
 mod directory;
 mod fairness;
 mod history;
+mod intervals;
 mod lines;
 mod lists;
 mod meter;
 mod probes;
+mod range_index;
 mod reservations;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod validator;
 mod writes;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
     rc::Rc,
     time::Duration,
 };
@@ -35,24 +40,25 @@ use fairness::Penalties;
 use ledgerline_host::Host;
 use ledgerline_host::memory::Share;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, Generation, GenerationId, Key, Versionstamp,
+    Generation, GenerationId, Key, Version,
     messages::{
-        proxy::Abort,
-        resolver::{CheckBatch, Footprint, Verdict},
+        resolver::{AwaitCut, CheckShare},
+        sequencer::{Cuts, FollowCuts},
     },
     routing::Duty,
-    share,
     status::ResolverReport,
 };
 use ledgerline_rpc::{Peer, Responder};
-use ledgerline_runtime::{Signal, Tasks, probe};
+use ledgerline_runtime::{Signal, Tasks, race};
 use lines::Lines;
 use meter::Meter;
 use probes::Prover;
 use reservations::Reservations;
 use turns::Horizon;
+pub use validator::Validator;
 
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
+const REFOLLOW_DELAY: Duration = Duration::from_millis(10);
 
 pub struct Resolver {
     host: Rc<Host>,
@@ -60,6 +66,8 @@ pub struct Resolver {
     generation: GenerationId,
     sequencer: Peer,
     state: RefCell<State>,
+    /// How many cuts it has had.
+    cuts: Signal<u64>,
     horizon: Signal<Horizon>,
     prover: Prover,
     lines: Lines,
@@ -73,29 +81,20 @@ pub struct Resolver {
 }
 
 struct State {
-    checked: BatchId,
     duty: Duty,
-    /// Batches that overtook another, by their `previous`. The sequencer bounds how many are in flight.
-    early: BTreeMap<BatchNumber, (CheckBatch, Responder<CheckBatch>)>,
-    checker: Checker,
+    validator: Validator,
     meter: Meter,
 }
 
 impl Resolver {
-    /// It has no keys until a batch brings its duty.
+    /// It vouches for no keys until a cut brings its duty.
     pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
-        let opening = generation.logs.opening;
-        let history_bytes_max = host.settings.memory(Share::Resolver) as u64;
+        let (opening, settings) = (generation.logs.opening.version, &host.settings);
+        let history_bytes_max = settings.memory(Share::Resolver) as u64;
+        let checker = Checker::new(opening, settings.window_versions, history_bytes_max);
         let state = State {
-            checked: opening,
             duty: Duty::default(),
-            early: BTreeMap::new(),
-            checker: Checker::new(
-                opening.version,
-                host.settings.window_versions,
-                history_bytes_max,
-            )
-            .listing_from(host.settings.list_bytes_min),
+            validator: Validator::new(checker.listing_from(settings.list_bytes_min)),
             meter: Meter::new(Key::new()),
         };
         let resolver = Rc::new(Self {
@@ -103,6 +102,7 @@ impl Resolver {
             generation: generation.id(),
             sequencer: host.rpc.peer(&generation.sequencer.address),
             state: state.into(),
+            cuts: Signal::default(),
             horizon: Signal::default(),
             prover: Prover::default(),
             lines: Lines::default(),
@@ -113,45 +113,80 @@ impl Resolver {
             report: RefCell::default(),
             host,
         });
+        tasks.spawn(resolver.clone().follow_cuts());
         tasks.spawn(resolver.clone().keep_report());
         tasks.spawn(resolver.clone().follow_watermark());
         resolver
     }
 
-    pub fn on_check(&self, batch: CheckBatch, responder: Responder<CheckBatch>) {
-        let state = &mut *self.state.borrow_mut();
-        if batch.previous < state.checked.number {
+    pub fn on_check(&self, request: CheckShare, responder: Responder<CheckShare>) {
+        if request.boot != self.host.info.process.boot {
             return;
         }
-        if batch.previous > state.checked.number {
-            probe("resolver: a batch came early");
+        let State { validator, meter, .. } = &mut *self.state.borrow_mut();
+        let version = validator.checked().plus(1);
+        let verdicts = validator.check(
+            &request,
+            |transaction| self.reservations.range_taken(&self.lines, transaction, version),
+            |transaction, contended| {
+                self.reservations.note_sender(transaction, version);
+                meter.observe(transaction, contended);
+            },
+        );
+        if let Ok(verdicts) = verdicts {
+            responder.send(&verdicts);
         }
-        state.early.entry(batch.previous).or_insert((batch, responder));
-        while let Some((batch, responder)) = state.early.remove(&state.checked.number) {
-            let Some((indexes, transactions)) = unpack(&batch) else { return };
-            if let Some(duty) = batch.duty {
-                state.checker.refuse_below(duty.floor);
-                let begin = duty.range.as_ref().map(|range| range.begin.clone());
-                state.meter.partition_begin = begin.unwrap_or_default();
-                state.duty = duty;
+    }
+
+    pub fn on_await_cut(&self, count: u64, responder: Responder<AwaitCut>) {
+        let (cuts, disconnected) = (self.cuts.clone(), responder.disconnected());
+        self.tasks.spawn(async move {
+            let caught_up = async {
+                cuts.wait_until(|had| *had >= count).await;
+                responder.send(&())
+            };
+            race(caught_up, disconnected.wait_until(|it| *it)).await;
+        });
+    }
+
+    /// The version of the last cut.
+    fn checked(&self) -> Version {
+        self.state.borrow().validator.checked()
+    }
+
+    async fn follow_cuts(self: Rc<Self>) {
+        loop {
+            let (generation, resolver) = (self.generation, self.host.info.process.clone());
+            let mut stream =
+                self.sequencer.stream(&FollowCuts { generation, resolver, count: self.cuts.get() });
+            while let Ok(cuts) = stream.next().await {
+                self.on_cuts(cuts);
             }
-            let version = batch.batch_id.version;
-            self.reservations.note_senders(&transactions, version);
-            self.reservations.call_starving(version);
-            let range_taken =
-                |it: &Footprint| self.reservations.range_taken(&self.lines, it, version);
-            let verdicts = state.checker.check_unless(version, &transactions, range_taken);
-            let judged = transactions.iter().zip(&verdicts);
-            let aborts = indexes.into_iter().zip(judged.clone());
-            let aborts = aborts.filter_map(|(index, (transaction, verdict))| {
-                Some((index, abort(batch.batch_id, transaction, verdict)?))
-            });
-            responder.send(&aborts.collect());
-            state.meter.observe(&transactions, &verdicts);
-            state.checked = batch.batch_id;
-            let passed = judged.filter(|(_, verdict)| **verdict == Verdict::Pass);
-            self.lines.on_writes(passed.map(|(transaction, _)| &transaction.writes));
+            self.host.runtime.sleep(REFOLLOW_DELAY).await;
         }
+    }
+
+    fn on_cuts(&self, Cuts { count, missed_through, duty, cuts }: Cuts) {
+        let state = &mut *self.state.borrow_mut();
+        if let Some(duty) = duty {
+            let begin = duty.range.as_ref().map(|range| range.begin.clone());
+            state.meter.partition_begin = begin.unwrap_or_default();
+            state.duty = duty;
+        }
+        if let Some(version) = missed_through {
+            state.validator.checker.refuse_below(version);
+        }
+        for cut in &cuts {
+            state.validator.apply(cut, |committed| {
+                self.lines.on_writes(committed.iter().map(|transaction| &transaction.writes))
+            });
+            self.reservations.call_starving(cut.version);
+        }
+        self.cuts.set(count);
+    }
+
+    pub fn queues(&self) -> [(&'static str, usize); 1] {
+        [("resolver_candidates", self.state.borrow().validator.candidates.len())]
     }
 
     pub fn report(&self) -> ResolverReport {
@@ -164,29 +199,8 @@ impl Resolver {
             let began = runtime.now();
             runtime.sleep(REPORT_PERIOD).await;
             let elapsed = runtime.now() - began;
-            let checked = self.state.borrow().checked.version;
-            self.reservations.forget_senders(checked);
+            self.reservations.forget_senders(self.checked());
             self.report.replace(self.state.borrow_mut().meter.take_report(elapsed));
         }
-    }
-}
-
-/// The batch's footprints, and the index of each. `None` if a share is malformed.
-fn unpack(batch: &CheckBatch) -> Option<(Vec<u16>, Vec<Footprint>)> {
-    let mut unpacked = (Vec::new(), Vec::new());
-    for &(index, ref share) in &batch.shares {
-        let first = Versionstamp { version: batch.batch_id.version, index };
-        share::decode(share, first, |index, footprint| unpacked.extend([(index, footprint)]))
-            .ok()?;
-    }
-    Some(unpacked)
-}
-
-fn abort(batch: BatchId, transaction: &Footprint, verdict: &Verdict) -> Option<Abort> {
-    match verdict {
-        Verdict::TooOld => Some(Abort::TooOld),
-        _ if transaction.read_version >= Some(batch.version) => Some(Abort::FutureVersion),
-        Verdict::Conflict(range) => Some(reservations::abort_over(range, transaction)),
-        Verdict::Pass => None,
     }
 }

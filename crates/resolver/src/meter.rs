@@ -3,9 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::{
-    KEYSPACE_END, Key, KeyRange,
-    messages::resolver::{Footprint, Verdict},
-    status::ResolverReport,
+    KEYSPACE_END, Key, KeyRange, messages::resolver::Footprint, status::ResolverReport,
 };
 
 const QUANTILES: usize = 15;
@@ -45,20 +43,18 @@ impl Meter {
         }
     }
 
-    pub fn observe(&mut self, transactions: &[Footprint], verdicts: &[Verdict]) {
-        for (transaction, verdict) in transactions.iter().zip(verdicts) {
-            if transaction.reads.is_empty() && transaction.writes.is_empty() {
-                continue;
-            }
-            self.transactions += 1;
-            let last_read = transaction.reads.iter().last();
-            self.attempts += u64::from(last_read.is_some_and(|read| read.begin() >= KEYSPACE_END));
-            if self.transactions.is_multiple_of(self.stride) {
-                self.sample(transaction);
-            }
-            if let Verdict::Conflict(range) = verdict {
-                self.count_conflict(range);
-            }
+    pub fn observe(&mut self, transaction: &Footprint, contended: Option<&KeyRange>) {
+        if transaction.reads.is_empty() && transaction.writes.is_empty() {
+            return;
+        }
+        self.transactions += 1;
+        let last_read = transaction.reads.iter().last();
+        self.attempts += u64::from(last_read.is_some_and(|read| read.begin() >= KEYSPACE_END));
+        if self.transactions.is_multiple_of(self.stride) {
+            self.sample(transaction);
+        }
+        if let Some(range) = contended {
+            self.count_conflict(range);
         }
     }
 

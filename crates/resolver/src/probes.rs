@@ -25,10 +25,10 @@ impl Resolver {
         let ((spent, leaked_at), now) = (self.prover.spent.get(), self.host.runtime.now());
         let leaked = (now - leaked_at).as_micros() as usize * COMPARISONS_PER_MICROSECOND;
         let mut spent = spent.saturating_sub(leaked);
-        let State { checker, duty, .. } = &mut *self.state.borrow_mut();
+        let State { validator, duty, .. } = &mut *self.state.borrow_mut();
         let proofs = request.probes.iter().map_while(|probes| {
             (spent < BURST_COMPARISONS).then(|| match duty.covers(&request.range, probes.base) {
-                true => checker.prove(probes, &request.range, &mut spent),
+                true => validator.checker.prove(probes, &request.range, &mut spent),
                 false => Proof::default(),
             })
         });

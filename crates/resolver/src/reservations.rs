@@ -92,9 +92,8 @@ struct Starving {
 }
 
 impl Reservations {
-    pub fn note_senders(&self, transactions: &[Footprint], version: Version) {
-        let senders = transactions.iter().filter_map(|transaction| transaction.sender);
-        self.senders.borrow_mut().extend(senders.map(|it| (ClientId(it), version)));
+    pub fn note_sender(&self, transaction: &Footprint, version: Version) {
+        self.senders.borrow_mut().extend(transaction.sender.map(|it| (ClientId(it), version)));
     }
 
     pub fn has_sent_since(&self, client: ClientId, version: Version) -> bool {
@@ -167,7 +166,7 @@ impl Reservations {
         recent.push_back((range, version));
     }
 
-    /// A range that `transaction`, in the batch of `version`, would take from an exclusive turn.
+    /// A range that `transaction`, checked at `version`, would take from an exclusive turn.
     pub fn range_taken(
         &self,
         lines: &Lines,
@@ -319,7 +318,7 @@ mod tests {
             sender: Some(HOLDER),
             reads: reads.iter().copied().collect(),
             writes: ConflictRanges::from_iter([write]).into(),
-            unlisted: Default::default(),
+            ..Footprint::default()
         };
         sixths_refused_in(&lines, &transaction)
     }
@@ -333,7 +332,7 @@ mod tests {
             sender,
             reads: all.into_iter().collect(),
             writes: ConflictRanges::from_iter(all).into(),
-            unlisted: Default::default(),
+            ..Footprint::default()
         };
         let lines = Lines::default();
         let join = |key: &[u8], client| {
@@ -358,7 +357,7 @@ mod tests {
                 sender: None,
                 reads: reads.iter().copied().collect(),
                 writes: ConflictRanges::from_iter([Key(b"c")]).into(),
-                unlisted: Default::default(),
+                ..Footprint::default()
             };
             reservations.range_taken(&lines, &transaction, Version(millis * 1000)).is_some()
         };
@@ -381,7 +380,7 @@ mod tests {
                 sender: None,
                 reads: ConflictRanges::default(),
                 writes: ConflictRanges::from_iter([write]).into(),
-                unlisted: Default::default(),
+                ..Footprint::default()
             };
             let is_refused = |&millis: &u64| {
                 let claimant = Claimant { is_slow: true, ..claimant(millis, true) };

@@ -1,9 +1,8 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    BatchId, BatchNumber, CommitId, ConflictRange, ConflictRanges, GenerationId, Key, KeyRange,
-    Mutation, Version, Versionstamp,
-    messages::resolver::{CheckBatch, Footprint, Verdict},
+    CommitId, ConflictRange, ConflictRanges, Key, KeyRange, Version, Versionstamp,
+    messages::resolver::{Footprint, Verdict},
     share::{self, Check},
 };
 use proptest::{collection::vec, prelude::*};
@@ -25,14 +24,8 @@ fn check(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Check {
 
 /// As the resolver gets it, at `Version(7)` and behind three others.
 fn received(check: &Check) -> Footprint {
-    let batch = CheckBatch {
-        previous: Default::default(),
-        duty: None,
-        generation: GenerationId { ordinal: 1, attempt: 0 },
-        batch_id: BatchId { number: BatchNumber(1), version: Version(7) },
-        shares: vec![(3, share::encode(std::slice::from_ref(check)))],
-    };
-    super::unpack(&batch).unwrap().1.remove(0)
+    let first = Versionstamp { version: Version(7), index: 3 };
+    share::footprints(std::slice::from_ref(check), first).remove(0)
 }
 
 fn footprint(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Footprint {
@@ -199,7 +192,10 @@ fn the_report_has_rates_quantiles_and_the_hottest_range() {
         if n % 80 == 0 {
             batch.extend([update(n - 1, &hot[0]), update(n - 1, &hot[0])]);
         }
-        meter.observe(&batch, &checker.check(Version(n), &batch));
+        for (transaction, verdict) in batch.iter().zip(checker.check(Version(n), &batch)) {
+            let lost = if let Verdict::Conflict(range) = &verdict { Some(range) } else { None };
+            meter.observe(transaction, lost);
+        }
     }
     let report = meter.take_report(Duration::from_secs(2));
     assert_eq!((report.transactions_per_second, report.conflicts_per_second), (4100, 50));
@@ -211,15 +207,16 @@ fn the_report_has_rates_quantiles_and_the_hottest_range() {
 
 #[test]
 fn a_versionstamped_key_counts_as_a_write_where_it_falls() {
-    let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
-    let stamped_keys = vec![template.clone().into()];
-    let key = Mutation::stamped(&template, Versionstamp { version: Version(7), index: 5 }).unwrap();
-    // The other write agrees with the template beyond where the stamp begins.
-    for other in [&b"log"[..], b"log/\0\0", b"m"] {
+    let [begin, end] = [5, 6].map(|index| {
+        [&b"log/"[..], &Versionstamp { version: Version(7), index }.to_bytes()].concat()
+    });
+    // The other write may agree with the key beyond where the stamp begins.
+    for other in [&b"log"[..], b"log/\0\0", b"log/a", b"m"] {
         let plain = check(1, &[], &[KeyRange::single(other)]);
-        let stamped = Check { place: 2, stamped_keys: stamped_keys.clone(), ..plain };
-        let writes = received(&stamped).writes.expand();
-        assert_eq!(Vec::from_iter(writes.iter()), [other, &key].map(ConflictRange::Key));
+        let stamped = Check { place: 2, stamped_prefixes: vec!["log/".into()], ..plain };
+        let expected =
+            [ConflictRange::Key(other), ConflictRange::Span { begin: &begin, end: &end }];
+        assert_eq!(Vec::from_iter(received(&stamped).writes.expand().iter()), expected);
     }
 }
 
@@ -241,15 +238,4 @@ fn the_copies_of_a_span_count_against_the_memory() {
         checker.check(Version(now), &batch);
         assert!(checker.filed_bytes() < 2 * BYTES_MAX, "{} bytes", checker.filed_bytes());
     }
-}
-
-#[test]
-fn a_stamped_prefix_covers_the_keys_of_its_own_transaction_only() {
-    let plain = Check { place: 2, ..check(1, &[], &[KeyRange::single(b"log/a")]) };
-    let writes =
-        received(&Check { stamped_prefixes: vec!["log/".into()], ..plain }).writes.expand();
-    let [begin, end] = [5, 6].map(|index| {
-        [&b"log/"[..], &Versionstamp { version: Version(7), index }.to_bytes()].concat()
-    });
-    assert_eq!(writes.iter().last(), Some(ConflictRange::Span { begin: &begin, end: &end }));
 }

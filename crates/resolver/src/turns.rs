@@ -2,7 +2,7 @@
 //!
 //! One range admits one read-modify-write for each round of read and commit. If all the losers try
 //! again together, all but one lose again. So they wait in a line, and each is sent a read version
-//! at the moment when the write before it commits. The resolver sees that write pass, a whole disk
+//! at the moment when the write before it commits. The resolver sees that write in a cut, a whole disk
 //! sync earlier, so the next in line is ready by then.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
@@ -23,9 +23,12 @@ use std::{rc::Rc, slice::from_ref, time::Duration};
 
 use futures::{FutureExt, channel::oneshot};
 use ledgerline_protocol::{
-    ConflictRange, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
+    ConflictRange, ConflictRanges, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
-    messages::{resolver::AwaitTurn, sequencer::FollowWatermark},
+    messages::{
+        resolver::{AwaitTurn, CheckId},
+        sequencer::FollowWatermark,
+    },
 };
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Instant, Signal, probe, race};
@@ -33,6 +36,7 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 use super::{
     Resolver,
     lines::{Claimant, Place, SENIORITY_LOST, SENIORITY_MIN},
+    range_index::RangeSet,
     reservations::{RETRY_AFTER, SLOW_ATTEMPT},
 };
 
@@ -76,7 +80,7 @@ impl Resolver {
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
-        let asked = self.state.borrow().checked.version;
+        let asked = self.checked();
         let last_took = asked.time_since(*lost_with);
         let mut seniority = request.seniority.max(SENIORITY_MIN);
         // It waits outside of its lines, so others go on, and it pays off its penalty meanwhile.
@@ -91,7 +95,7 @@ impl Resolver {
         let place = self.wait_in_lines(&request, seniority, last_took, feed).await?;
         let held = place.held_with(ranges);
         let credit = credit(&held)?;
-        let (called, checked) = (runtime.now(), self.state.borrow().checked.version);
+        let (called, checked) = (runtime.now(), self.checked());
         let left = self.reservations.time_left(caller.client, &held, checked);
         let limit = left.map_or(credit, |left| left.min(credit));
         let length =
@@ -213,6 +217,7 @@ impl Resolver {
     /// A watermark that covers every write to `ranges` that has passed.
     async fn version_at_rest(&self, ranges: &[KeyRange]) -> Option<Version> {
         let mut version = watermark_from(&self.horizon, Version::default()).await?;
+        self.await_writers(ranges).await;
         for _ in 0..COMMITS_AWAITED_MAX {
             let Some(checked) = self.checked_if_written_after(ranges, version) else { break };
             let began = self.host.runtime.now();
@@ -223,13 +228,24 @@ impl Resolver {
         Some(version)
     }
 
+    /// Until the candidates that now write `ranges` are settled. One whose proxy has stalled is not waited for long.
+    async fn await_writers(&self, ranges: &[KeyRange]) {
+        let ranges =
+            ranges.iter().flat_map(|range| ConflictRange::between(&range.begin, &range.end));
+        let ranges = RangeSet::new(ConflictRanges::from_iter(ranges).into());
+        let checks = self.state.borrow_mut().validator.candidates.checks_writing(&ranges);
+        let is_open = |check: &CheckId| self.state.borrow().validator.candidates.has(*check);
+        let settled = self.cuts.wait_until(|_| !checks.iter().any(is_open));
+        _ = self.host.runtime.timeout(self.quick_turn(), settled).await;
+    }
+
     /// The version of the newest batch, if any of `ranges` has been written since `version`.
     fn checked_if_written_after(&self, ranges: &[KeyRange], version: Version) -> Option<Version> {
         let state = &mut *self.state.borrow_mut();
         let mut ranges =
             ranges.iter().flat_map(|range| ConflictRange::between(&range.begin, &range.end));
-        let is_written = ranges.any(|range| state.checker.written_after(range, version));
-        is_written.then_some(state.checked.version)
+        let is_written = ranges.any(|range| state.validator.checker.written_after(range, version));
+        is_written.then_some(state.validator.checked())
     }
 
     pub(super) async fn follow_watermark(self: Rc<Self>) {

@@ -291,8 +291,7 @@ impl Follower {
         let is_large = bytes > FULL_PAYLOADS_OF_A_LARGE_ROUND * host.settings.batch_bytes;
         let rounds_max = if is_large { 1 } else { ROUNDS_IN_FLIGHT_MAX };
         sequencer.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
-        let (before, window_versions) = (self.last.get().version, host.settings.window_versions);
-        sequencer.resolvers.borrow_mut().update_routing(before, window_versions);
+        sequencer.update_routing(self.last.get().version);
         let batches = Vec::from_iter(batches.into_iter().map(|mut batch| {
             self.note_source(&mut batch);
             let batch_id =
@@ -391,8 +390,9 @@ impl Follower {
                 probe("standby: turned away its own commits, for want of the primary");
                 for request in (0..teams.len()).flat_map(|team| pending.update(|it| it.take(team)))
                 {
-                    request.reply.send(&Err(Dropped::PastDeadline));
+                    self.sequencer.drop_order(request, Dropped::PastDeadline);
                 }
+                self.sequencer.publish_cut(before.version);
             }
         }
     }

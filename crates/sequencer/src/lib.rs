@@ -1,24 +1,28 @@
-//! The sequencer: puts payloads in order, sees each batch through the resolvers and logs, and owns
-//! the watermark.
+//! The sequencer: puts transactions in order, sees each batch through the logs, and owns the watermark.
 //!
-//! Whatever has a number is waited for by everything after it. So a payload gets one only when
-//! nothing is left for its proxy to do: its conflict ranges are here, and three logs hold its
-//! mutations ([`pending`]). From then on, only small messages move ([`round`]), and the first three
-//! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
-//! nobody. The sequencer also lends the proxies room for large payloads ([`loans`]), and moves
-//! key ranges between [`resolvers`]. That of a standby [`follow`]s the primary.
+//! Whatever has a number is waited for by everything after it. So a transaction gets one only when nothing is left for
+//! its proxy or the resolvers to do: three logs hold its mutations, and it has all its verdicts. Neither its mutations
+//! nor its conflict ranges come here, only a few bytes for each payload ([`pending`]). The [`referee`] settles what the
+//! resolvers have left to the order, and they learn the outcome from [`cuts`]. The first three logs of each team to
+//! sync are enough ([`round`]). So a slow proxy delays only its own clients, a slow resolver only those of its keys, and
+//! a slow log nobody.
+//!
+//! The sequencer also lends the proxies room for large payloads ([`loans`]), and moves key ranges between
+//! [`resolvers`]. That of a standby [`follow`]s the primary.
 //!
 //! Invariants:
 //!
-//! - Batch numbers have no gaps, and versions rise with them. A payload is in at most one batch.
+//! - Batch numbers have no gaps, and versions rise with them. A transaction is in at most one batch.
 //! - The watermark is the last batch such that it and all before it are durable on three logs.
 //!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
 //!   take anything back.
 
+mod cuts;
 mod follow;
 mod loans;
 mod own_payloads;
 mod pending;
+mod referee;
 mod resolvers;
 mod round;
 
@@ -35,22 +39,24 @@ use ledgerline_host::{
     pacing::rounds,
 };
 use ledgerline_protocol::{
-    Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
+    Address, BatchId, Generation, GenerationId, LogSet, Process, ResolverPartition, Version,
+    Versionstamp,
     limits::{ROLES_MAX, UNCONFIRMED_BATCHES_MAX},
     messages::{
-        log::{Advance, FollowStaged},
-        sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
+        log::Advance,
+        sequencer::{AdvanceVersion, FollowWatermark, GetWatermark, Order, Ordered, Part},
     },
     routing::Routing,
     version_line,
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
-use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
+use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, provoke};
 
+pub use self::referee::Referee;
 use self::{
+    cuts::CutHistory,
     loans::Loans,
     pending::{Pending, Request},
-    resolvers::Resolvers,
 };
 
 /// An idle cluster still commits, to keep versions moving and to notice faults.
@@ -68,16 +74,19 @@ const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
 /// less than this far apart, the watermark waits for the next ones.
 const TEAMS_TOO_MANY_TO_TELL: usize = 4;
 const APPENDS_FREQUENT: Duration = Duration::from_millis(20);
-const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
-/// A proxy that has lost its role serves the clients that have not heard so, for about this long.
-const PROXY_LINGERS_FOR: Duration = Duration::from_secs(2);
 
 pub struct Sequencer {
     host: Rc<Host>,
     tasks: Tasks,
     logs: LogSet,
     complainer: Complainer,
-    resolvers: RefCell<Resolvers>,
+    routing: Signal<Routing>,
+    /// The map for the next round, whose resolvers have all answered.
+    next_map: RefCell<Option<Vec<ResolverPartition>>>,
+    referee: RefCell<Referee>,
+    cuts: Signal<CutHistory>,
+    /// What has been decided since the last cut.
+    next_cut: RefCell<Vec<(Versionstamp, Part)>>,
     teams: Vec<Vec<Peer>>,
     /// By each log of each team.
     batches_appended: Vec<Vec<Cell<u64>>>,
@@ -117,8 +126,7 @@ impl Sequencer {
         let peer = |process: &Process| host.rpc.peer(&process.address);
         let logs = generation.logs.clone();
         let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
-        let is_local = generation.has_lone_front();
-        let pending = Pending::new(logs.teams.len(), batch_bytes, is_local);
+        let pending = Pending::new(logs.teams.len(), batch_bytes);
         let routing = Routing::first(revision, generation.resolvers.clone(), logs.opening.version);
         let version_min = match logs.opening {
             BatchId::ORIGIN => version_line::first_version(host.runtime.unix_time()),
@@ -127,7 +135,11 @@ impl Sequencer {
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
-            resolvers: Resolvers::new(routing).into(),
+            routing: Signal::new(routing),
+            next_map: RefCell::default(),
+            referee: Referee::new(host.settings.window_versions).into(),
+            cuts: Signal::default(),
+            next_cut: RefCell::default(),
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
             batches_appended: logs.teams.iter().map(|it| vec![Cell::default(); it.len()]).collect(),
             pending: Signal::new(pending),
@@ -146,13 +158,11 @@ impl Sequencer {
             logs,
             host,
         });
-        tasks.spawn(this.clone().follow_proxies());
         tasks.spawn(this.clone().follow_maps());
         match this.host.site().filter(|site| site.is_standby()) {
             Some(site) => tasks.spawn(this.clone().follow_primary(site)),
             None => tasks.spawn(this.clone().begin_rounds()),
         }
-        tasks.spawn(this.clone().expire_unstaged());
         tasks.spawn(this.clone().report_fault());
         this
     }
@@ -211,39 +221,6 @@ impl Sequencer {
         self.logs.generation
     }
 
-    /// Has the logs tell of the payloads that they hold, whenever there are proxies on other nodes.
-    async fn follow_proxies(self: Rc<Self>) {
-        let (host, id) = (&self.host, self.generation());
-        let front_is = |lone: bool| {
-            host.wait_for_generation(id, move |it| (it.has_lone_front() == lone).then_some(()))
-        };
-        loop {
-            if self.pending.read(|pending| pending.is_local) {
-                front_is(false).await;
-            }
-            self.pending.update(|pending| pending.is_local = false);
-            let scope = self.tasks.scope();
-            for (team, logs) in self.teams.iter().enumerate() {
-                (0..logs.len()).for_each(|at| scope.spawn(self.clone().follow_staged(team, at)));
-            }
-            front_is(true).await;
-            host.runtime.sleep(PROXY_LINGERS_FOR).await;
-            self.pending.update(Pending::make_local);
-        }
-    }
-
-    async fn follow_staged(self: Rc<Self>, team: usize, member: usize) {
-        let request = FollowStaged { generation: self.generation() };
-        loop {
-            let mut staged = self.teams[team][member].stream(&request);
-            while let Ok(payloads) = staged.next().await {
-                self.pending
-                    .update(|it| payloads.into_iter().for_each(|id| it.on_staged(id, member)));
-            }
-            self.host.runtime.sleep(REFOLLOW_DELAY).await;
-        }
-    }
-
     /// A *round* is one batch for each team, empty or not, so that no team's number is skipped.
     async fn begin_rounds(self: Rc<Self>) {
         let runtime = &self.host.runtime;
@@ -272,8 +249,8 @@ impl Sequencer {
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };
             self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
-            let (now, window_versions) = (runtime.now(), self.host.settings.window_versions);
-            self.resolvers.borrow_mut().update_routing(clock.last.version, window_versions);
+            let now = runtime.now();
+            self.update_routing(clock.last.version);
             let previous = clock.last.version;
             let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {
@@ -308,19 +285,6 @@ impl Sequencer {
             self.host.metrics.stages.watermark.record(now - answer.durable_since);
             assert!(answer.ordered.batch_id <= watermark, "acknowledged an uncommitted batch");
             answer.reply.send(&Ok(answer.ordered));
-        }
-    }
-
-    /// The proxy then complains. It may be the one at fault, and if it is frozen, no log is blamed.
-    async fn expire_unstaged(self: Rc<Self>) {
-        loop {
-            let timeout = self.host.directives.read(|directives| directives.failure_timeout);
-            self.host.runtime.sleep_patiently(timeout).await;
-            for (request, member) in self.pending.update(Pending::expire) {
-                probe("sequencer: gave up on a payload that too few logs had");
-                let log = self.teams[request.order.team][member].address().clone();
-                request.reply.send(&Err(Dropped::Unstaged(log)));
-            }
         }
     }
 

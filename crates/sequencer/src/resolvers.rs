@@ -1,162 +1,113 @@
 //! The sequencer's side of the [routing](ledgerline_protocol::routing): it follows the cluster state's
-//! map of resolvers, and has them check each batch.
+//! map of resolvers, and sees that those keep up with its cuts.
 
-use std::{cell::Cell, collections::BTreeMap, convert::Infallible, rc::Rc, time::Duration};
+use std::{convert::Infallible, future::pending, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, KeyRange, Process, ResolverPartition, Version,
-    messages::{
-        proxy::Abort,
-        resolver::{CheckBatch, Prove},
-        sequencer::Order,
-    },
-    routing::{Routing, RoutingId},
+    Process, ResolverPartition, Version,
+    messages::{resolver::AwaitCut, sequencer::FollowRouting},
+    routing::Routing,
 };
-use ledgerline_rpc::Peer;
+use ledgerline_rpc::{Feed, Peer};
 use ledgerline_runtime::{probe, provoke, race};
 
-use super::Sequencer;
+use super::{Sequencer, cuts::CutHistory};
 
-const GREET_AGAIN_AFTER: Duration = Duration::from_millis(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(10);
 /// A new resolver may take so many failure timeouts to hear of its role. Nothing waits for it meanwhile.
 const GREETING_TIMEOUTS: f32 = 8.0;
-
-pub(super) struct Resolvers {
-    pub routing: Routing,
-    /// The map for the next round, whose resolvers have all answered.
-    next_map: Option<Vec<ResolverPartition>>,
-    /// Every resolver that has had a batch in this generation.
-    links: BTreeMap<Process, Rc<Link>>,
-}
-
-struct Link {
-    peer: Peer,
-    last_sent: Cell<BatchNumber>,
-    /// The routing of that batch.
-    last_routing: Cell<Option<RoutingId>>,
-    batches_checked: Cell<u64>,
-}
-
-impl Resolvers {
-    pub fn new(routing: Routing) -> Self {
-        Self { routing, next_map: None, links: BTreeMap::new() }
-    }
-
-    /// To be called between rounds, with the `last` version that was given out.
-    pub fn update_routing(&mut self, last: Version, window_versions: u64) {
-        // In the extra quarter, the map's resolvers free what is left of its history.
-        let is_spent = |until| last.since(until) > window_versions + window_versions / 4;
-        if let Some(oldest) = self.routing.past.first()
-            && (is_spent(oldest.until) || provoke("sequencer: dropped a past map early"))
-        {
-            self.routing.drop_oldest();
-        }
-        if let Some(map) = self.next_map.take().filter(|map| *map != self.routing.present) {
-            probe("sequencer: switched to another map of resolvers");
-            self.routing.switch_to(map, last);
-        }
-    }
-}
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Sequencer {
+    /// To be called between rounds, with the `last` version that was given out.
+    pub(super) fn update_routing(&self, last: Version) {
+        let window_versions = self.host.settings.window_versions;
+        // In the extra quarter, the map's resolvers free what is left of its history.
+        let is_spent = |until| last.since(until) > window_versions + window_versions / 4;
+        if let Some(until) = self.routing.read(|routing| Some(routing.past.first()?.until))
+            && (is_spent(until) || provoke("sequencer: dropped a past map early"))
+        {
+            self.routing.update(Routing::drop_oldest);
+        }
+        if let Some(map) = self.next_map.take().filter(|map| !self.has_map(map)) {
+            probe("sequencer: switched to another map of resolvers");
+            self.routing.update(|routing| routing.switch_to(map, last));
+        }
+    }
+
+    fn has_map(&self, map: &[ResolverPartition]) -> bool {
+        self.routing.read(|routing| routing.present == map)
+    }
+
+    pub fn on_follow_routing(self: &Rc<Self>, feed: Feed<FollowRouting>) {
+        let routing = self.routing.clone();
+        self.tasks.spawn(async move {
+            loop {
+                let sent = routing.get();
+                let changed = routing.wait_until(|it| it.id != sent.id);
+                if feed.send(&sent).await.is_err() || feed.while_open(changed).await.is_err() {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// A map is adopted once its resolvers have caught up with the cuts.
     pub(super) async fn follow_maps(self: Rc<Self>) {
-        let mut known = self.resolvers.borrow().routing.present.clone();
-        let mut newcomers = Vec::new();
+        let mut known = self.routing.read(|routing| routing.present.clone());
         loop {
+            let resolvers = || known.iter().map(|partition| &partition.process);
+            let is_seated = |it: &Process| self.routing.read(|r| r.seats().any(|seat| seat == it));
+            let (seated, newcomers): (Vec<_>, Vec<_>) = resolvers().partition(|it| is_seated(it));
             let adopt = async {
-                join_all(newcomers.iter().map(|resolver| self.greet(resolver))).await;
-                self.resolvers.borrow_mut().next_map = Some(known.clone());
-                std::future::pending().await
+                join_all(newcomers.iter().map(|it| self.greet(it))).await;
+                self.next_map.replace(Some(known.clone()));
+                self.watch_resolvers(&newcomers).await
             };
+            let tend = async { match race(adopt, self.watch_resolvers(&seated)).await {} };
             let changed = self.host.wait_for_generation(self.generation(), |generation| {
                 (generation.resolvers != known).then(|| generation.resolvers.clone())
             });
-            known = race(changed, adopt).await;
-            newcomers = known.iter().map(|partition| partition.process.clone()).collect();
-            newcomers.retain(|it| self.resolvers.borrow().routing.seats().all(|seat| seat != it));
+            known = race(changed, tend).await;
         }
     }
 
-    /// Ends once the node has started its resolver, so that no batch waits for that.
     async fn greet(&self, resolver: &Process) {
-        let (runtime, peer) = (&self.host.runtime, self.host.resolver_rpc.peer(&resolver.address));
-        let request =
-            Prove { generation: self.generation(), range: KeyRange::ALL, probes: Vec::new() };
-        let answered = async {
-            while peer.call(&request).await.is_err() {
-                runtime.sleep(GREET_AGAIN_AFTER).await;
-            }
-        };
+        let peer = self.host.resolver_rpc.peer(&resolver.address);
         let late = async {
-            runtime.sleep_patiently(self.host.timeouts(GREETING_TIMEOUTS)).await;
+            self.host.runtime.sleep_patiently(self.host.timeouts(GREETING_TIMEOUTS)).await;
             self.on_fault(&peer, "has not taken up its role, as resolver".into());
-            std::future::pending().await
+            pending().await
         };
-        race(answered, late).await;
+        race(self.await_cuts(&peer), late).await;
     }
 
-    /// Sends the batch now: each order with the index of its first transaction. The future has the
-    /// transactions that lack some resolver's consent.
-    pub(super) fn check(
-        self: &Rc<Self>,
-        batch_id: BatchId,
-        orders: &[(u16, &Order)],
-    ) -> impl Future<Output = BTreeMap<u16, Abort>> + use<> {
-        let Resolvers { routing, links, .. } = &mut *self.resolvers.borrow_mut();
-        let mut shares = BTreeMap::from_iter(routing.seats().map(|seat| (seat, Vec::new())));
-        for &(first_index, order) in orders {
-            for (seat, share) in routing.seats().zip(&order.shares) {
-                shares.entry(seat).or_default().push((first_index, share.clone()));
-            }
+    /// Ends once the resolver has all the cuts so far, and returns their count.
+    async fn await_cuts(&self, resolver: &Peer) -> u64 {
+        let (generation, count) = (self.generation(), self.cuts.read(CutHistory::count));
+        while resolver.call(&AwaitCut { generation, count }).await.is_err() {
+            self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
         }
-        let replies = join_all(shares.into_iter().map(|(resolver, shares)| {
-            let link = links.entry(resolver.clone()).or_insert_with(|| self.link_to(resolver));
-            let previous = link.last_sent.replace(batch_id.number);
-            let is_news = link.last_routing.replace(Some(routing.id)) != Some(routing.id);
-            let (generation, duty) =
-                (self.generation(), is_news.then(|| routing.duty_of(resolver)));
-            let reply =
-                link.peer.call(&CheckBatch { generation, batch_id, previous, duty, shares });
-            let (this, link) = (self.clone(), link.clone());
-            async move {
-                let reply = race(reply, async { match this.watch_resolver(&link).await {} }).await;
-                link.batches_checked.update(|count| count + 1);
-                match reply {
-                    Ok(aborts) => return aborts,
-                    Err(error) => this.on_fault(&link.peer, format!("{error}, as resolver")),
-                }
-                std::future::pending().await
-            }
-        }));
-        async move {
-            let mut aborts = BTreeMap::new();
-            for (index, abort) in replies.await.into_iter().flatten() {
-                if abort == Abort::TooOld || !aborts.contains_key(&index) {
-                    aborts.insert(index, abort);
-                }
-            }
-            aborts
-        }
+        count
     }
 
-    fn link_to(&self, resolver: &Process) -> Rc<Link> {
-        Rc::new(Link {
-            peer: self.host.resolver_rpc.peer(&resolver.address),
-            last_sent: self.logs.opening.number.into(),
-            last_routing: Cell::default(),
-            batches_checked: Cell::default(),
-        })
-    }
-
-    /// One that is still receiving a large batch shows that by signs of life. One in this process
-    /// would be no quicker anywhere else.
-    async fn watch_resolver(&self, Link { peer, batches_checked, .. }: &Link) -> Infallible {
-        if peer.address() == self.host.address() {
-            return std::future::pending().await;
-        }
-        let symptom = "keeps the sequencer waiting, as resolver";
-        let (checked, signs) = (|| batches_checked.get(), || peer.signs_of_life());
-        self.complainer.watch_queue(peer.address(), symptom, 1.0, checked, signs).await
+    /// One that lacks cuts gives verdicts that have expired, and no proofs. One in this process would be no quicker
+    /// anywhere else.
+    async fn watch_resolvers(&self, resolvers: &[&Process]) -> Infallible {
+        let watch = async |peer: Peer| {
+            loop {
+                let (symptom, signs) =
+                    ("keeps the sequencer waiting, as resolver", || peer.signs_of_life());
+                let caught_up = self.await_cuts(&peer);
+                let count =
+                    self.complainer.watch(peer.address(), symptom, 1.0, signs, caught_up).await;
+                self.host.runtime.sleep(WATCH_INTERVAL).await;
+                self.cuts.wait_until(|cuts| cuts.count() > count).await;
+            }
+        };
+        let remote = resolvers.iter().filter(|it| it.address != *self.host.address());
+        join_all(remote.map(|it| watch(self.host.resolver_rpc.peer(&it.address)))).await;
+        pending().await
     }
 }

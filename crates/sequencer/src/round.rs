@@ -1,18 +1,17 @@
-//! Taking a round's batches, once they have numbers, through the resolvers and logs to the watermark.
+//! Deciding a round's batches, once they have numbers, and taking them through the logs to the watermark.
 //!
-//! A transaction that a resolver refuses is left out by the logs before they write, so no recovery
+//! A transaction that is aborted is left out by the logs before they write, so no recovery
 //! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops
 //! before it, and a complaint brings the recovery that decides its fate.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::rc::Rc;
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    BatchId, Version,
+    BatchId, Version, Versionstamp,
     limits::COPIES,
     messages::{
         log::{Append, Decision, LogError, PayloadId},
-        proxy::Abort,
         sequencer::{Dropped, Order, Ordered},
     },
 };
@@ -29,7 +28,7 @@ const WHOLE_TEAM_TIMEOUTS: f32 = 3.0;
 type Request = pending::Request<Responder<Order>>;
 
 impl Sequencer {
-    /// Sends the batches to the resolvers now, by the present routing. The future does the rest.
+    /// Decides the batches now. The future does the rest.
     pub(super) fn commit_round(
         self: &Rc<Self>,
         mut previous: Version,
@@ -49,6 +48,7 @@ impl Sequencer {
         end: BatchId,
         answers: Vec<F>,
     ) -> impl Future<Output = ()> + use<F> {
+        self.publish_cut(end.version);
         let (answers, this) = (join_all(answers), self.clone());
         async move { this.on_durable(end, answers.await.into_iter().flatten().collect()) }
     }
@@ -61,61 +61,56 @@ impl Sequencer {
         self: &Rc<Self>,
         batch_id: BatchId,
         own: Option<(PayloadId, u16)>,
-        mut requests: Vec<Request>,
-    ) -> impl Future<Output = Vec<Answer>> + use<> {
-        self.return_misrouted(&mut requests);
-        if requests.len() > 1 && provoke("sequencer: took one of a batch's payloads for late") {
-            requests[0].order.deadline = Some(Default::default());
-        }
-        let (late, first_indexes) = match own {
-            Some((_, taken)) => pending::number_after(taken, &mut requests, batch_id.version),
-            None => pending::number(&mut requests, batch_id.version),
-        };
-        for late in late {
-            probe("sequencer: dropped a payload that was past its deadline");
-            late.reply.send(&Err(Dropped::PastDeadline));
-        }
-        assert_eq!(requests.len(), first_indexes.len(), "logs would count transactions otherwise");
-        let (stages, now) = (&self.host.metrics.stages, self.host.runtime.now());
-        requests.iter().for_each(|request| stages.sequence.record(now - request.arrival));
-        let orders = first_indexes.iter().copied().zip(requests.iter().map(|it| &it.order));
-        let check = self.check(batch_id, &Vec::from_iter(orders));
-        self.clone().decide(batch_id, own.map(|it| it.0), requests, first_indexes, check)
-    }
-
-    /// Takes out the payloads whose shares were not made for the present routing.
-    fn return_misrouted(&self, requests: &mut Vec<Request>) {
-        let routing = &self.resolvers.borrow().routing;
-        let expected = (routing.id, routing.seats().count());
-        let is_misrouted = |it: &mut Request| (it.order.routing, it.order.shares.len()) != expected;
-        for request in requests.extract_if(.., is_misrouted) {
-            probe("sequencer: returned a payload that was split by another routing");
-            request.reply.send(&Err(Dropped::Rerouted(routing.clone())));
-        }
-    }
-
-    async fn decide(
-        self: Rc<Self>,
-        batch_id: BatchId,
-        own: Option<PayloadId>,
         requests: Vec<Request>,
-        first_indexes: Vec<u16>,
-        check: impl Future<Output = BTreeMap<u16, Abort>>,
-    ) -> Vec<Answer> {
-        let stages = &self.host.metrics.stages;
-        let mut aborts = self.host.timed(&stages.resolve, check).await;
-        let payloads = own.into_iter().chain(requests.iter().map(|it| it.order.payload)).collect();
-        let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
-        self.host.timed(&stages.append, self.append(decision)).await;
+    ) -> impl Future<Output = Vec<Answer>> + use<> {
+        let (version, now) = (batch_id.version, self.host.runtime.now());
+        let mut decision =
+            Decision { batch_id, payloads: Vec::from_iter(own), aborted: Vec::new() };
+        let (mut first_index, mut answers) = (own.map_or(0, |(_, taken)| taken), Vec::new());
+        let is_shared = requests.len() > 1;
+        for (at, mut request) in requests.into_iter().enumerate() {
+            let Order { part, conditions, is_chunked, deadline, .. } = &mut request.order;
+            let is_late = deadline.is_some_and(|last| version > last)
+                || *is_chunked && own.is_some()
+                || first_index.checked_add(part.transactions).is_none()
+                || is_shared && at == 0 && provoke("sequencer: took an order for late");
+            if is_late {
+                probe("sequencer: dropped an order that was past its deadline");
+                self.drop_order(request, Dropped::PastDeadline);
+                continue;
+            }
+            let routing = self.routing.read(|routing| routing.id);
+            if !self.referee.borrow().is_fresh((part, conditions), routing, version)
+                || part.check.attempt == 0 && provoke("sequencer: took verdicts for stale")
+            {
+                probe("sequencer: returned an order whose verdicts were stale");
+                self.drop_order(request, Dropped::Stale(self.routing.get()));
+                continue;
+            }
+            let losses = self.referee.borrow_mut().decide(part, conditions, version);
+            self.host.metrics.stages.sequence.record(now - request.arrival);
+            decision.payloads.push((part.check.payload, part.settled));
+            decision.aborted.extend(part.left_out.iter().map(|place| first_index + place));
+            answers.push((request.reply, Ordered { batch_id, first_index, losses }));
+            let first = Versionstamp { version, index: first_index };
+            first_index += part.transactions;
+            self.next_cut.borrow_mut().push((first, request.order.part));
+        }
+        let this = self.clone();
+        async move {
+            this.host.timed(&this.host.metrics.stages.append, this.append(decision)).await;
+            let durable_since = this.host.runtime.now();
+            let answer = |(reply, ordered)| Answer { reply, ordered, durable_since };
+            answers.into_iter().map(answer).collect()
+        }
+    }
 
-        let durable_since = self.host.runtime.now();
-        let last_first = requests.into_iter().zip(first_indexes).rev();
-        let answer = |(request, first_index): (Request, u16)| {
-            let aborts = aborts.split_off(&first_index).into_iter().collect();
-            let ordered = Ordered { batch_id, first_index, aborts };
-            Answer { reply: request.reply, ordered, durable_since }
-        };
-        last_first.map(answer).collect()
+    /// The next cut names its part all the same, so that the resolvers let go of that.
+    pub(super) fn drop_order(&self, Request { order, reply, .. }: Request, why: Dropped) {
+        let mut part = order.part;
+        part.leave_all_out();
+        self.next_cut.borrow_mut().push((Versionstamp { version: Version(0), index: 0 }, part));
+        reply.send(&Err(why));
     }
 
     /// Ends once three logs have the batch on disk.

@@ -25,6 +25,12 @@ pub fn of_proxy(proxies: usize, load_percent: u8) -> Duration {
     interval(FOR_EACH_FURTHER_PROXY * (proxies as u32 - 1), load_percent)
 }
 
+/// Whether a proxy keeps its orders for its next round, where they share a packet to the sequencer. With few proxies
+/// that has packets to spare, and they go at once.
+pub fn orders_wait(proxies: usize) -> bool {
+    proxies > 4
+}
+
 pub fn of_sequencer(teams: usize, load_percent: u8) -> Duration {
     interval(FOR_EACH_FURTHER_TEAM * (teams as u32 - 1), load_percent)
 }

@@ -154,7 +154,7 @@ impl Generations {
             sender: None,
             reads: [ConflictRange::Key(b"key")].into_iter().collect(),
             writes: ConflictRanges::default().into(),
-            unlisted: Default::default(),
+            ..Footprint::default()
         });
         let mut checker = Checker::new(batch_id(start).version, WINDOW_VERSIONS, u64::MAX);
         !checker

@@ -89,7 +89,7 @@ pub struct Open {
 }
 
 /// Names a payload within its generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PayloadId {
     /// The proxy's place among the generation's.
     pub proxy: usize,
@@ -125,7 +125,7 @@ pub enum StagedChunk {
     Delivery { first: BatchId },
 }
 
-/// Has a log keep a payload in memory until an [`Append`] names it.
+/// Has a log keep a payload in memory until [`Append`]s have settled all its transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub generation: GenerationId,
@@ -133,6 +133,13 @@ pub struct Stage {
     /// No commit waits any more for this proxy's payloads with lower sequence numbers.
     pub settled_below: u64,
     pub payload: Payload,
+}
+
+/// Follows a [`Stage`] on its connection, and asks whether the log has that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmStaged {
+    pub generation: GenerationId,
+    pub id: PayloadId,
 }
 
 /// In place of a large [`Stage`]: the next bytes of its encoded [`Payload`].
@@ -153,12 +160,6 @@ pub struct Settled {
     pub id: PayloadId,
 }
 
-/// The payloads that the log has lately staged, and then others as they come. Some may be repeated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FollowStaged {
-    pub generation: GenerationId,
-}
-
 /// Has a log make a batch from staged payloads. Answered once the batch is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
@@ -172,9 +173,10 @@ pub struct Append {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decision {
     pub batch_id: BatchId,
-    /// The batch's payloads. Their transactions take the indexes from zero up, in this order.
-    pub payloads: Vec<PayloadId>,
-    /// The indexes of the transactions that must be left out, in order.
+    /// The batch's payloads, each with how many of its transactions this batch settles. All their transactions take
+    /// the indexes from zero up, in this order.
+    pub payloads: Vec<(PayloadId, u16)>,
+    /// The indexes of the transactions that must be left out, in order: they are aborted, or for another batch.
     pub aborted: Vec<u16>,
 }
 

@@ -128,7 +128,7 @@ macro_rules! requests {
     };
 }
 
-// A node routes by these ranges: 30s to its proxy, 40s sequencer, 55 to 69 log, 70 and up storage.
+// A node routes by these ranges: 30 to 36 to its proxy, 38 to 49 sequencer, 53 to 69 log, 70 and up storage.
 // The RPC layer keeps 0 for itself.
 requests! {
     1  Client   Stream control::FollowView => crate::View;
@@ -167,6 +167,8 @@ requests! {
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
+    38 Node     Stream sequencer::FollowRouting => crate::routing::Routing;
+    39 Node     Stream sequencer::FollowCuts => sequencer::Cuts;
     40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Dropped>;
     41 Node     Stream sequencer::BorrowRoom => ();
     42 Node     Call   sequencer::GetWatermark => crate::BatchId;
@@ -178,7 +180,8 @@ requests! {
     48 Operator Call   standby::AskWitness => Result<crate::site::Testimony, crate::site::Testimony>;
     49 Operator Call   sequencer::AdvanceVersion => ();
 
-    50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
+    37 Node     Call   resolver::AwaitCut => ();
+    50 Node     Call   resolver::CheckShare => resolver::Verdicts;
     51 Client   Stream resolver::AwaitTurn => crate::Version;
     52 Node     Call   resolver::Prove => Vec<crate::early_reads::Proof>;
 
@@ -187,7 +190,7 @@ requests! {
     55 Node     Notice log::Settled => ();
     56 Node     Call   log::StagePiece => Result<(), log::LogError>;
     57 Node     Notice log::Stage => ();
-    58 Node     Stream log::FollowStaged => Vec<log::PayloadId>;
+    58 Node     Call   log::ConfirmStaged => Result<(), log::LogError>;
     59 Node     Notice log::Advance => ();
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;

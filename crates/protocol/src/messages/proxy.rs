@@ -21,7 +21,7 @@ pub enum Priority {
 }
 
 /// Why a proxy did nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Refusal {
     /// The node is not a proxy now, or its generation has failed. Try a newer view's proxies.
     Unavailable,
@@ -93,7 +93,7 @@ pub enum CommitOutcome {
     Unknown,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Abort {
     /// The transaction read this range, and another then wrote there.
     Conflict(KeyRange),

@@ -1,26 +1,91 @@
-//! To resolvers: batches from the sequencer, probes from proxies, and from clients the wait for a turn at a hot range.
+//! To resolvers: checks and probes from proxies, and from clients the wait for a turn at a hot range.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::{log::PayloadId, proxy::Abort};
 use crate::{
-    BatchId, BatchNumber, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version,
-    early_reads::Probes, routing::Duty,
+    BootId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version, early_reads::Probes,
 };
 
-/// Every resolver of the routing gets every batch, in any order, and checks them in number order. It
-/// answers with the transactions that must abort, by the index in their versionstamps.
+/// One check of some of a payload's transactions. Those whose verdicts grow stale are checked again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CheckId {
+    pub payload: PayloadId,
+    pub attempt: u8,
+}
+
+/// One transaction in one check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Candidate {
+    pub check: CheckId,
+    /// In its payload.
+    pub place: u16,
+}
+
+/// From a proxy, before the transactions are ordered. The resolver answers at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckBatch {
+pub struct CheckShare {
     pub generation: GenerationId,
-    pub batch_id: BatchId,
-    /// The last batch that this resolver was sent, or else the generation's opening.
-    pub previous: BatchNumber,
-    /// The resolver's duty from this batch on, if the routing has changed since that one.
-    pub duty: Option<Duty>,
-    /// For each payload, the index of its first transaction, and this resolver's
-    /// [share](crate::share). A resolver that is in several maps has as many.
-    pub shares: Vec<(u16, Bytes)>,
+    /// Another boot of the node has not seen the writes that went to this seat.
+    pub boot: BootId,
+    pub check: CheckId,
+    /// The place of this share among the routing's seats.
+    pub seat: u16,
+    /// How many transactions the check has, in all its shares.
+    pub transactions: u16,
+    /// The routing's. Read versions below it are too old.
+    pub floor: Version,
+    /// For how many versions the verdicts must hold.
+    pub lifetime: u64,
+    /// A [share](crate::share).
+    pub share: Bytes,
+}
+
+/// A share's transactions have passed, unless they are among the `aborts`. They may commit in the check's
+/// lifetime after `checked`, if they lose none of their races.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// The version of the resolver's last cut.
+    pub checked: Version,
+    /// By place, in its order.
+    pub aborts: Vec<(u16, Abort)>,
+    pub races: Vec<Race>,
+}
+
+/// One transaction has read what another writes, and the resolver knows the outcome of neither. The reader must not
+/// commit after the writer. Only the one that was checked second is told, and takes this to the sequencer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Race {
+    /// Of the transaction that is told.
+    pub place: u16,
+    pub side: Side,
+    pub rival: Candidate,
+    pub read: ReadId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Side {
+    /// The resolver may be behind, so the reader may have seen the write after all.
+    Reader {
+        read_version: Version,
+    },
+    Writer,
+}
+
+/// Names one of a transaction's reads to its proxy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadId {
+    pub seat: u16,
+    /// Among its reads in that seat's share.
+    pub nth: u32,
+}
+
+/// From the sequencer. Answered once the resolver has had so many cuts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitCut {
+    pub generation: GenerationId,
+    pub count: u64,
 }
 
 /// From a proxy, for a round of read versions. The resolver answers at once, for the keys of `range`, with a
@@ -34,17 +99,19 @@ pub struct Prove {
 }
 
 /// Those of a transaction's ranges that touch one resolver's keys.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
     /// The transaction says that it has a turn, and so may go ahead where its client has reserved a
     /// range; see [`AwaitTurn::is_exclusive`].
     pub holds_turn: bool,
-    /// Which client says so, as the proxy knows it. Older proxies do not tell.
+    /// Which client says so, as the proxy knows it.
     pub sender: Option<u64>,
     pub reads: ConflictRanges,
     pub writes: PrefixedRanges,
+    /// So many bytes at the end of `writes` are spans between two versionstamps, which [`Self::stamp`] fills in.
+    pub stamped_bytes: usize,
     /// What it may change outside `writes`. That makes no conflict, but refutes early reads.
     pub unlisted: ConflictRanges,
 }

@@ -1,35 +1,70 @@
-//! To the sequencer: giving payloads their place in the order, and learning the watermark.
+//! To the sequencer: giving transactions their place in the order, and learning that order and the watermark.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{log::PayloadId, proxy::Abort};
+use super::resolver::{CheckId, Race, ReadId};
 use crate::{
-    Address, BatchId, GenerationId, Process, Version,
-    routing::{Routing, RoutingId},
+    BatchId, GenerationId, Process, Version, Versionstamp,
+    routing::{Duty, Routing, RoutingId},
 };
 
-/// Asks for a payload to be put in a batch, once three of its team's logs hold it. It is answered
-/// when the watermark has reached that batch, and is sent again only after [`Dropped::Rerouted`].
+/// Asks for some of a payload's transactions to be put in a batch: usually all, or else those that have all their
+/// verdicts so far. It is answered when the watermark has reached that batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub generation: GenerationId,
-    pub payload: PayloadId,
-    /// The proxy has had the answers for all its payloads with lower sequence numbers.
-    pub settled_below: u64,
+    pub part: Part,
     pub team: usize,
-    pub transactions: u16,
+    /// A bit for each member of the team that has the payload, or is expected to in a moment.
+    pub holders: u8,
     pub bytes: usize,
-    /// Others wait in line for one of the payload's transactions.
+    /// Others wait in line for one of the transactions.
     pub is_urgent: bool,
     /// The payload is part of a chunked commit. It comes first in its batch, which takes no second
     /// such payload.
     pub is_chunked: bool,
     /// The last version at which the payload may commit.
     pub deadline: Option<Version>,
+    pub conditions: Conditions,
+}
+
+/// Some of the transactions of one check.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub check: CheckId,
+    /// How many the payload has.
+    pub transactions: u16,
+    /// How many are in this part, whether or not they commit.
+    pub settled: u16,
+    /// The places of all that do not commit with this part, in order.
+    pub left_out: Vec<u16>,
+}
+
+impl Part {
+    pub fn commits(&self, place: u16) -> bool {
+        self.left_out.binary_search(&place).is_err()
+    }
+
+    pub fn commits_any(&self) -> bool {
+        self.left_out.len() < self.transactions.into()
+    }
+
+    pub fn leave_all_out(&mut self) {
+        self.left_out = Vec::from_iter(0..self.transactions);
+    }
+}
+
+/// What the resolvers' consent to a part depends on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Conditions {
+    /// By which the transactions went to the resolvers.
     pub routing: RoutingId,
-    /// For each of that routing's seats, a [share](crate::share), which only its resolver opens.
-    pub shares: Vec<Bytes>,
+    /// The verdicts hold for `lifetime` versions after this one.
+    pub checked: Version,
+    pub lifetime: u64,
+    pub races: Vec<Race>,
+    /// By place: the read versions that may lie in the future, or grow too old in that lifetime.
+    pub read_versions: Vec<(u16, Version)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,21 +72,60 @@ pub struct Ordered {
     pub batch_id: BatchId,
     /// The index, in its versionstamp, of the payload's first transaction.
     pub first_index: u16,
-    /// The transactions that did not commit, by that index and in its order.
-    pub aborts: Vec<(u16, Abort)>,
+    /// The transactions that the sequencer has aborted, by place and in its order.
+    pub losses: Vec<(u16, Loss)>,
 }
 
-/// Why the order has put its payload in no batch, and never will.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Loss {
+    Race(ReadId),
+    TooOld,
+    FutureVersion,
+}
+
+/// Why the order has put its part in no batch, and never will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Dropped {
-    /// The payload has not reached three logs in time. The address is of a log that lacks it.
-    Unstaged(Address),
     PastDeadline,
-    /// The order's routing is not the sequencer's, which is this one.
-    Rerouted(Routing),
+    /// The verdicts have expired, or the check went by another routing than this, the present one.
+    Stale(Routing),
 }
 
-/// Asks for room in the memory of the logs and the sequencer, for a payload that is yet to be sent.
+/// The routing, now and whenever it changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowRouting {
+    pub generation: GenerationId,
+}
+
+/// From a resolver: the generation's cuts after the first `count`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowCuts {
+    pub generation: GenerationId,
+    pub resolver: Process,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cuts {
+    /// Of all cuts up to the last of these.
+    pub count: u64,
+    /// The sequencer has forgotten some that the resolver lacks, up to this version.
+    pub missed_through: Option<Version>,
+    /// The resolver's present duty, in the first reply and if the routing has changed.
+    pub duty: Option<Duty>,
+    pub cuts: Vec<Cut>,
+}
+
+/// What one round of the sequencer has decided. It need not be committed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cut {
+    /// The last version that has been given out.
+    pub version: Version,
+    /// In their order, each with the versionstamp of its payload's first transaction.
+    pub parts: Vec<(Versionstamp, Part)>,
+}
+
+/// Asks for room in the memory of the logs and the resolvers, for a payload that is yet to be sent.
 /// The first reply grants it, and the end of the stream gives it back. Each further reply *recalls* it: the
 /// proxy should give it back if it is slow. Loans are recalled while a request for no bytes is open.
 #[derive(Clone, Debug, Serialize, Deserialize)]

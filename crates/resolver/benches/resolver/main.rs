@@ -10,15 +10,22 @@
 
 mod mixes;
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::{Duration, Instant},
+};
 
 use ledgerline_protocol::{
-    Version, Versionstamp,
+    BootId, GenerationId, Version, Versionstamp,
     limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS},
-    messages::resolver::Verdict,
-    share,
+    messages::{
+        log::PayloadId,
+        resolver::{CheckId, CheckShare},
+        sequencer::{Cut, Part},
+    },
+    share::{self, Check},
 };
-use ledgerline_resolver::Checker;
+use ledgerline_resolver::{Checker, Validator};
 use mixes::{Generator, MIXES, Mix};
 
 /// As in the `ledgerline` binary.
@@ -26,6 +33,8 @@ use mixes::{Generator, MIXES, Mix};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TRANSACTIONS_PER_SECOND: u64 = 250_000;
+/// A cut comes so many batches after the check.
+const UNDECIDED_BATCHES: usize = 8;
 const BATCHES_PER_SECOND: u64 = 2_000;
 
 fn main() {
@@ -39,27 +48,44 @@ fn main() {
 }
 
 fn measure(mix: &Mix) {
-    let mut checker = Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX);
+    let mut validator = Validator::new(Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX));
+    let mut undecided = VecDeque::new();
     let mut generator = Generator::default();
     let (mut pauses, mut first_second) = (Vec::new(), Duration::ZERO);
     let (mut checked, mut conflicts, mut bytes) = (0, 0, 0);
     let step = VERSIONS_PER_SECOND / BATCHES_PER_SECOND;
     for version in (1..=2 * WINDOW_VERSIONS / step).map(|batch| Version(batch * step)) {
-        let checks = (0..TRANSACTIONS_PER_SECOND / BATCHES_PER_SECOND)
-            .map(|_| (mix.transaction)(&mut generator, version));
-        let share = share::encode(&Vec::from_iter(checks));
+        let transactions = (TRANSACTIONS_PER_SECOND / BATCHES_PER_SECOND) as u16;
+        let checks = (0..transactions)
+            .map(|place| Check { place, ..(mix.transaction)(&mut generator, version) });
+        let check = CheckId { payload: PayloadId { proxy: 0, sequence: version.0 }, attempt: 0 };
+        let request = CheckShare {
+            generation: GenerationId { ordinal: 1, attempt: 0 },
+            boot: BootId(1),
+            check,
+            seat: 0,
+            transactions,
+            floor: Version(0),
+            lifetime: WINDOW_VERSIONS,
+            share: share::encode(&Vec::from_iter(checks)),
+        };
         let began = Instant::now();
-        let mut batch = Vec::new();
-        share::decode(&share, Versionstamp { version, index: 0 }, |_, it| batch.push(it)).unwrap();
-        let verdicts = checker.check(version, &batch);
-        drop(batch);
+        let verdicts = validator.check(&request, |_| None, |_, _| ()).unwrap();
+        // Every race counts as lost by whoever was told of it.
+        let raced = verdicts.races.iter().map(|race| race.place);
+        let losers = BTreeSet::from_iter(verdicts.aborts.iter().map(|it| it.0).chain(raced));
+        let (lost, left_out) = (losers.len(), Vec::from_iter(losers));
+        undecided.push_back(Part { check, transactions, settled: transactions, left_out });
+        let due = undecided.drain(..undecided.len().saturating_sub(UNDECIDED_BATCHES));
+        let parts = due.map(|part| (Versionstamp { version, index: 0 }, part)).collect();
+        validator.apply(&Cut { version, parts }, |_| ());
         if version.0 <= VERSIONS_PER_SECOND {
             first_second += began.elapsed();
         } else if version.0 > WINDOW_VERSIONS {
             pauses.push(began.elapsed());
-            checked += verdicts.len();
-            bytes += share.len();
-            conflicts += verdicts.iter().filter(|verdict| **verdict != Verdict::Pass).count();
+            checked += usize::from(transactions);
+            bytes += request.share.len();
+            conflicts += lost;
         }
     }
     pauses.sort();

@@ -108,6 +108,7 @@ impl Node {
     fn queues(&self) -> Vec<(&'static str, usize)> {
         let mut queues = self.log.queues().to_vec();
         queues.extend(self.pipeline.get().proxy.iter().flat_map(|proxy| proxy.queues()));
+        queues.extend(self.pipeline.get().resolver.iter().flat_map(|resolver| resolver.queues()));
         queues.extend(self.storage.queues().into_iter().flatten());
         queues
     }

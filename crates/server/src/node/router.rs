@@ -21,8 +21,11 @@ use ledgerline_protocol::{
         coordinator::{AskCoordinator, Question},
         log::{ReadDropped, Seal},
         proxy::{Commit, GetReadVersion, ResolveCommits},
-        resolver::{AwaitTurn, CheckBatch, Prove},
-        sequencer::{AdvanceVersion, BorrowRoom, FollowWatermark, GetWatermark, Order},
+        resolver::{AwaitCut, AwaitTurn, CheckShare, Prove},
+        sequencer::{
+            AdvanceVersion, BorrowRoom, FollowCuts, FollowRouting, FollowWatermark, GetWatermark,
+            Order,
+        },
         tenants::{ConfirmTenants, ReportUsage},
     },
 };
@@ -62,11 +65,14 @@ impl Node {
                 self.log.handle(incoming);
                 Some(())
             }
-            CheckBatch::TAG => incoming.call().map(|(batch, reply): (CheckBatch, _)| {
+            CheckShare::TAG => incoming.call().map(|(ask, reply): (CheckShare, _)| {
+                self.pipeline.with_role(ask.generation, |p| &p.resolver, |r| r.on_check(ask, reply))
+            }),
+            AwaitCut::TAG => incoming.call().map(|(AwaitCut { generation, count }, reply)| {
                 self.pipeline.with_role(
-                    batch.generation,
+                    generation,
                     |p| &p.resolver,
-                    |r| r.on_check(batch, reply),
+                    move |r| r.on_await_cut(count, reply),
                 )
             }),
             Prove::TAG => incoming.call().map(|(ask, reply): (Prove, _)| {
@@ -78,8 +84,8 @@ impl Node {
                 })
             }),
             28 | 29 | 44..49 => self.sites.handle(incoming),
-            40..50 => self.route_to_sequencer(incoming),
-            30..40 => self.route_to_proxy(incoming),
+            38..50 => self.route_to_sequencer(incoming),
+            30..37 => self.route_to_proxy(incoming),
             FollowChanges::TAG | HoldChanges::TAG => {
                 self.change_feeds.handle(incoming);
                 Some(())
@@ -137,6 +143,12 @@ impl Node {
                         .with_role(generation, role, move |s| s.on_advance_version(to, reply))
                 })
             }
+            FollowRouting::TAG => incoming.stream().map(|(FollowRouting { generation }, feed)| {
+                self.pipeline.with_role(generation, role, |s| s.on_follow_routing(feed))
+            }),
+            FollowCuts::TAG => incoming.stream().map(|(ask, feed): (FollowCuts, _)| {
+                self.pipeline.with_role(ask.generation, role, |s| s.on_follow_cuts(ask, feed))
+            }),
             FollowWatermark::TAG => {
                 incoming.stream().map(|(FollowWatermark { generation }, feed)| {
                     self.pipeline.with_role(generation, role, |s| s.on_follow(feed))

@@ -1,0 +1,233 @@
+//! Having the resolvers check some of a payload's transactions, and gathering their verdicts.
+
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
+use ledgerline_host::pause_if_large;
+use ledgerline_protocol::{
+    KeyRange, Version,
+    messages::{
+        proxy::Abort,
+        resolver::{CheckId, CheckShare, Race, ReadId, Verdicts},
+        sequencer::{Conditions, Part},
+    },
+    routing::Routing,
+    share::{self, Check},
+};
+use ledgerline_runtime::{probe, race};
+
+use super::{Proxy, admission::OVERLOADED, queue::Queue, routes::ResolverLink, shares};
+
+/// While commits take far less, verdicts hold for this part of the window. Resolvers keep a dead proxy's candidates for that long.
+const LIFETIME_DIVISOR: u64 = 4;
+
+/// What one check has brought so far.
+pub(super) struct Checking {
+    id: CheckId,
+    pub routing: Rc<Routing>,
+    lifetime: u64,
+    shares: Rc<Vec<Vec<Check>>>,
+    /// Those that are in no part yet, by place.
+    waiting: Vec<Waiting>,
+    races: Vec<Race>,
+    /// The seats that have yet to answer.
+    asked: BTreeMap<usize, Asked>,
+    replies: FuturesUnordered<LocalBoxFuture<'static, (usize, Option<Verdicts>)>>,
+}
+
+struct Asked {
+    link: Rc<ResolverLink>,
+    /// The resolver has only a past map's keys, and may be gone for good.
+    is_past: bool,
+    signs_of_life: u64,
+}
+
+struct Waiting {
+    place: u16,
+    read_version: Option<Version>,
+    verdicts_due: usize,
+    /// The least of its verdicts'.
+    checked: Version,
+    abort: Option<Abort>,
+}
+
+/// Transactions that have their verdicts, and go in one order.
+pub(super) struct Ready {
+    pub part: Part,
+    pub conditions: Conditions,
+    /// By place, each with the reason if a resolver has refused it.
+    pub transactions: Vec<(u16, Option<Abort>)>,
+    pub reads: Reads,
+}
+
+pub(super) struct Reads(Rc<Vec<Vec<Check>>>);
+
+impl Reads {
+    pub fn get(&self, place: u16, ReadId { seat, nth }: ReadId) -> Option<KeyRange> {
+        let share = self.0.get(usize::from(seat))?;
+        let check = &share[share.binary_search_by_key(&place, |check| check.place).ok()?];
+        Some(check.reads.iter().nth(nth as usize)?.to_key_range())
+    }
+}
+
+impl Waiting {
+    fn is_ready(&self) -> bool {
+        self.verdicts_due == 0 || self.abort.is_some()
+    }
+}
+
+impl Checking {
+    pub fn has_ready(&self) -> bool {
+        self.waiting.iter().any(Waiting::is_ready)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.waiting.iter().all(Waiting::is_ready)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Waits for one more resolver, or for ever if all have answered. Safe to cancel.
+    pub async fn next_verdicts(&mut self, proxy: &Rc<Proxy>) {
+        match self.replies.next().await {
+            Some((seat, verdicts)) => self.on_reply(proxy, seat, verdicts),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// To be called now and then. A resolver that has been silent since the last call is suspect. If `others_wait` for
+    /// the payload to be settled, its transactions are refused, so that it holds up only those with its keys.
+    pub fn give_up_on_silent(&mut self, proxy: &Rc<Proxy>, others_wait: bool) {
+        let mut given_up = Vec::new();
+        for (&seat, Asked { link, is_past, signs_of_life }) in &mut self.asked {
+            if std::mem::replace(signs_of_life, link.signs_of_life()) == *signs_of_life {
+                proxy.suspect(link);
+                given_up.extend((*is_past || others_wait).then_some(seat));
+            }
+        }
+        given_up.into_iter().for_each(|seat| self.on_reply(proxy, seat, None));
+    }
+
+    fn on_reply(&mut self, proxy: &Rc<Proxy>, seat: usize, verdicts: Option<Verdicts>) {
+        let Some(Asked { link, is_past, .. }) = self.asked.remove(&seat) else { return };
+        let Verdicts { checked, aborts, races } = verdicts.unwrap_or_else(|| {
+            probe("proxy: had no verdicts from a resolver");
+            proxy.suspect(&link);
+            link.is_given_up.set(true);
+            let abort = if is_past { Abort::TooOld } else { Abort::Refused(OVERLOADED) };
+            let aborts = self.shares[seat].iter().map(|check| (check.place, abort.clone()));
+            Verdicts { aborts: aborts.collect(), ..Verdicts::default() }
+        });
+        self.races.extend(races);
+        for check in &self.shares[seat] {
+            if let Some(waiting) = at(&mut self.waiting, check.place) {
+                waiting.verdicts_due -= 1;
+                waiting.checked = waiting.checked.min(checked);
+            }
+        }
+        for (place, abort) in aborts {
+            at(&mut self.waiting, place).map(|waiting| waiting.abort.get_or_insert(abort));
+        }
+    }
+
+    /// Those of a payload of so many `transactions` that have all their verdicts. The sequencer is asked about each
+    /// read version above `watermark`, and each that could leave the window.
+    pub fn take_ready(
+        &mut self,
+        transactions: u16,
+        watermark: Version,
+        window_versions: u64,
+    ) -> Ready {
+        let ready = Vec::from_iter(self.waiting.extract_if(.., |it| it.is_ready()));
+        let passed = ready.iter().filter(|it| it.abort.is_none());
+        let mut places = passed.clone().map(|it| it.place).peekable();
+        let left_out =
+            (0..transactions).filter(|place| places.next_if_eq(place).is_none()).collect();
+        let part = Part { check: self.id, transactions, settled: ready.len() as u16, left_out };
+
+        let checked = passed.clone().map(|it| it.checked).min().unwrap_or_default();
+        let safe = checked.plus(self.lifetime).minus(window_versions)..=watermark;
+        let read_versions = passed.filter_map(|it| Some((it.place, it.read_version?)));
+        let conditions = Conditions {
+            routing: self.routing.id,
+            checked,
+            lifetime: self.lifetime,
+            races: self.races.extract_if(.., |race| part.commits(race.place)).collect(),
+            read_versions: read_versions.filter(|(_, read)| !safe.contains(read)).collect(),
+        };
+        let transactions = ready.into_iter().map(|it| (it.place, it.abort)).collect();
+        Ready { part, conditions, transactions, reads: Reads(self.shares.clone()) }
+    }
+
+    /// Verdicts that nobody needs any more still show that their resolver is at work.
+    pub fn finish(self, proxy: &Proxy) {
+        if !self.replies.is_empty() {
+            let failed = proxy.failed.clone();
+            let counted = self.replies.for_each(async |_| ());
+            proxy.tasks.spawn(async move { race(counted, failed.wait_until(|it| *it)).await });
+        }
+    }
+
+    /// The places of those that are in no part, and now never will be.
+    pub fn take_rest(&mut self) -> Vec<u16> {
+        self.waiting.drain(..).map(|it| it.place).collect()
+    }
+}
+
+fn at(waiting: &mut [Waiting], place: u16) -> Option<&mut Waiting> {
+    waiting.binary_search_by_key(&place, |it| it.place).ok().map(|at| &mut waiting[at])
+}
+
+impl Proxy {
+    /// Sends each resolver its share of `checks`, which are in order and of so many `bytes`.
+    pub(super) async fn check(&self, id: CheckId, checks: &[Check], bytes: usize) -> Checking {
+        pause_if_large(bytes).await;
+        let routing = self.routes.routing.get();
+        let shares = Rc::new(shares::split(&routing, checks));
+        pause_if_large(bytes).await;
+        let window_versions = self.host.settings.window_versions;
+        let short = window_versions / LIFETIME_DIVISOR;
+        let is_prompt =
+            self.queue.read(Queue::last_time) < Duration::from_micros(short / LIFETIME_DIVISOR);
+        let lifetime = if id.attempt == 0 && is_prompt { short } else { window_versions };
+        let mut waiting = Vec::from_iter(checks.iter().map(|check| Waiting {
+            place: check.place,
+            read_version: check.read_version,
+            verdicts_due: 0,
+            checked: Version(u64::MAX),
+            abort: None,
+        }));
+        let (mut asked, replies) = (BTreeMap::new(), FuturesUnordered::new());
+        let seats = routing.seats().zip(&*shares).enumerate();
+        for (seat, (resolver, share)) in seats.filter(|(_, (_, share))| !share.is_empty()) {
+            for check in share {
+                at(&mut waiting, check.place).expect("it is one of them").verdicts_due += 1;
+            }
+            let request = CheckShare {
+                generation: self.id(),
+                boot: resolver.boot,
+                check: id,
+                seat: seat as u16,
+                transactions: checks.len() as u16,
+                floor: routing.floor,
+                lifetime,
+                share: share::encode(share),
+            };
+            let link = self.routes.link_to(&self.host, resolver);
+            let is_past = routing.present.iter().all(|it| it.process != *resolver);
+            let reply = (!link.is_given_up.get()).then(|| link.peer().call(&request));
+            let answerer = link.clone();
+            let verdicts = async move {
+                let verdicts = reply?.await.ok()?;
+                answerer.shares_checked.update(|count| count + 1);
+                Some(verdicts)
+            };
+            replies.push(verdicts.map(move |verdicts| (seat, verdicts)).boxed_local());
+            asked.insert(seat, Asked { signs_of_life: link.signs_of_life(), link, is_past });
+        }
+        assert!(waiting.iter().all(|it| it.verdicts_due > 0), "no resolver checks a transaction");
+        Checking { id, routing, lifetime, shares, waiting, races: Vec::new(), asked, replies }
+    }
+}

@@ -1,0 +1,178 @@
+//! The transactions that have passed their check here, and whose outcome no cut has told yet.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_protocol::{
+    ConflictRange, KEYSPACE_END, Version, Versionstamp,
+    messages::{
+        resolver::{Candidate, CheckId, CheckShare, Footprint, Race, ReadId, Side},
+        sequencer::Part,
+    },
+};
+use ledgerline_runtime::probe;
+use slab::Slab;
+
+use super::range_index::{Meetings, RangeIndex, RangeSet};
+
+/// A reader with more writers to beat is refused, since it is all but sure to lose.
+const WRITERS_MAX: usize = 64;
+/// A race takes as long to pass on as so many comparisons.
+const RACE_COST: usize = 32;
+
+#[derive(Default)]
+pub struct Candidates {
+    checks: BTreeMap<CheckId, Check>,
+    entries: Slab<Entry>,
+    reads: RangeIndex,
+    writes: RangeIndex,
+    /// The entries that write fence keys.
+    fences: BTreeSet<usize>,
+}
+
+struct Check {
+    /// The last version at which its transactions may commit.
+    expiry: Version,
+    /// How many of them no cut has named, here or elsewhere.
+    unsettled: u16,
+    entries: Vec<usize>,
+}
+
+struct Entry {
+    candidate: Candidate,
+    seat: u16,
+    footprint: Footprint,
+}
+
+/// Why a transaction has not become a candidate.
+pub enum Rejection {
+    /// Over its read of this place.
+    Conflict(u32),
+    CostlyReads,
+    CostlyWrites,
+}
+
+impl Candidates {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Takes in the transaction at `place`, whose verdict holds until `expiry`, and returns its races.
+    pub fn admit(
+        &mut self,
+        (share, place): (&CheckShare, u16),
+        footprint: &Footprint,
+        expiry: Version,
+        (cost, cost_max): (&mut usize, usize),
+    ) -> Result<Vec<Race>, Rejection> {
+        let (candidate, seat) = (Candidate { check: share.check, place }, share.seat);
+        let reads = RangeSet::new(footprint.reads.clone().into());
+        let writes = RangeSet::new(footprint.writes.clone());
+
+        let mut writers = self.writes.search(&reads, WRITERS_MAX, cost, cost_max);
+        if *cost > cost_max {
+            return Err(Rejection::CostlyReads);
+        }
+        writers.extend(self.fences_against(footprint));
+        let mut races = Vec::new();
+        for (&entry, &[nth, _]) in &writers {
+            let rival = self.entries[entry].candidate;
+            // Its own payload's come first, unless they are held up. So a hot key has few candidates.
+            if writers.len() > WRITERS_MAX || rival.check == share.check && rival.place < place {
+                return Err(Rejection::Conflict(nth));
+            }
+            let side = Side::Reader { read_version: footprint.read_version.unwrap_or_default() };
+            races.push(Race { place, side, rival, read: ReadId { seat, nth } });
+        }
+
+        let readers_max = cost_max.saturating_sub(*cost) / RACE_COST;
+        let mut readers = self.reads.search(&writes, readers_max, cost, cost_max);
+        if *cost > cost_max || readers.len() > readers_max {
+            return Err(Rejection::CostlyWrites);
+        } else if writes.is_fence() {
+            readers = self.fenced_by(&writes);
+        }
+        races.extend(readers.into_iter().map(|(entry, [_, nth])| {
+            let Entry { candidate: rival, seat, .. } = self.entries[entry];
+            Race { place, side: Side::Writer, rival, read: ReadId { seat, nth } }
+        }));
+        // It may have a share for a past map here too.
+        races.retain(|race| race.rival != candidate);
+        *cost += RACE_COST * races.len();
+
+        let entry = self.entries.insert(Entry { candidate, seat, footprint: footprint.clone() });
+        self.fences.extend(writes.is_fence().then_some(entry));
+        self.reads.insert(entry, reads);
+        self.writes.insert(entry, writes);
+        let unsettled = share.transactions;
+        let check = self.checks.entry(share.check);
+        let check = check.or_insert(Check { expiry, unsettled, entries: Vec::new() });
+        check.expiry = check.expiry.max(expiry);
+        check.entries.push(entry);
+        Ok(races)
+    }
+
+    fn fences_against(&self, attempt: &Footprint) -> Meetings {
+        let met = self.fences.iter().filter_map(|&fence| {
+            let (nth, key) = fence_key(attempt)?;
+            Some((fence, [nth, self.writes.set_of(fence).find(key, &mut 0)?]))
+        });
+        met.collect()
+    }
+
+    fn fenced_by(&self, fence: &RangeSet) -> Meetings {
+        let met = self.entries.iter().filter_map(|(entry, attempt)| {
+            let (nth, key) = fence_key(&attempt.footprint)?;
+            Some((entry, [fence.find(key, &mut 0)?, nth]))
+        });
+        met.collect()
+    }
+
+    /// Takes out those that `part` settles. Returns the ones that commit, with their versionstamps filled in.
+    pub fn settle(&mut self, first: Versionstamp, part: &Part) -> Vec<Footprint> {
+        let Some(mut check) = self.checks.remove(&part.check) else { return Vec::new() };
+        let commits = |entry: &mut usize| part.commits(self.entries[*entry].candidate.place);
+        let committed = Vec::from_iter(check.entries.extract_if(.., commits));
+        check.unsettled = check.unsettled.saturating_sub(part.settled);
+        match check.unsettled {
+            0 => check.entries.into_iter().for_each(|entry| _ = self.remove(entry)),
+            _ => _ = self.checks.insert(part.check, check),
+        }
+        let stamped = |entry| {
+            let Entry { candidate, mut footprint, .. } = self.remove(entry);
+            footprint.stamp_as(Versionstamp { index: first.index + candidate.place, ..first });
+            footprint
+        };
+        committed.into_iter().map(stamped).collect()
+    }
+
+    /// Takes out those that no cut after `version` can commit.
+    pub fn expire(&mut self, version: Version) {
+        let expired = self.checks.extract_if(.., |_, check| check.expiry <= version);
+        for entry in Vec::from_iter(expired.flat_map(|(_, check)| check.entries)) {
+            probe("resolver: a candidate expired");
+            self.remove(entry);
+        }
+    }
+
+    /// The checks with a candidate that writes any of `ranges`, or some of those.
+    pub fn checks_writing(&mut self, ranges: &RangeSet) -> BTreeSet<CheckId> {
+        let writers = self.writes.search(ranges, WRITERS_MAX, &mut 0, usize::MAX);
+        writers.into_keys().map(|entry| self.entries[entry].candidate.check).collect()
+    }
+
+    pub fn has(&self, check: CheckId) -> bool {
+        self.checks.contains_key(&check)
+    }
+
+    fn remove(&mut self, entry: usize) -> Entry {
+        self.reads.remove(entry);
+        self.writes.remove(entry);
+        self.fences.remove(&entry);
+        self.entries.remove(entry)
+    }
+}
+
+/// Which of its reads that is, at the one resolver where it reads it.
+fn fence_key(attempt: &Footprint) -> Option<(u32, ConflictRange<'_>)> {
+    (0..).zip(attempt.reads.iter()).last().filter(|(_, read)| read.reaches(KEYSPACE_END))
+}
