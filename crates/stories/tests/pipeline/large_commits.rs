@@ -155,13 +155,15 @@ fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
             assert!(matches!(outcome, Ok(CommitOutcome::NotCommitted(Abort::Invalid(_)))));
         }
         let machine = |process: &Process| cluster.machine_at(&process.address).unwrap().id;
-        let to = machine(&generation.sequencer);
+        let proxies = Vec::from_iter(generation.proxies.iter().map(machine));
         let logs = generation.logs.teams.iter().flatten().map(machine);
-        let logs = logs.filter(|&log| generation.proxies.iter().all(|it| machine(it) != log));
-        let links = Vec::from_iter(logs.map(|from| Link { from, to }));
+        let logs =
+            logs.filter(|log| !proxies.contains(log) && *log != machine(&generation.sequencer));
+        let links =
+            Vec::from_iter(logs.flat_map(|from| proxies.iter().map(move |&to| Link { from, to })));
 
-        // 1 and its chunks make about 15 MB of traffic, and its delivery 9 more. The sequencer
-        // then hears at one moment that the logs hold both the delivery and 3.
+        // 1 and its chunks make about 15 MB of traffic, and its delivery 9 more. The proxies
+        // then hear at one moment that the logs hold both the delivery and 3.
         cluster.network.slow_down(&links, SECOND / 50);
         let delivery_is_on_its_way = cluster.network.bytes_sent() + 18_000_000;
         let mut commits = vec![send(0, 0, 0, 0), send(0, 1, 947, 66_000)];
