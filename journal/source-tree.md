@@ -1,7 +1,7 @@
 # Keeping the tree readable, and its tests quick
 
 **As it stands:** what can be checked about the tree is a test. `crates/tidy` fails on a cycle between sibling modules of the client or the server, a broken link, a
-guide that names a missing file, or a journal entry that does not open like this one. `cli/tests/documents.rs` runs the tutorial and the README's session. `scripts/test` runs test binaries in three queues at once.
+guide that names a missing file, or a journal entry that does not open like this one. `cli/tests/documents.rs` runs the tutorial and the README's session. [ci-time.md](ci-time.md) tells how the tests are run now.
 
 ## The problem
 
