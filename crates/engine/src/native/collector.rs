@@ -16,6 +16,7 @@ use super::change::Change;
 use super::flush::Merge;
 use super::index::Index;
 use super::leaf::{self, Cursor, Entry};
+use super::partition::Partition;
 use super::records::{Miss, Reach};
 use super::store::{Claim, Meanwhile, Store};
 use super::streams::{Stream, Synced};
@@ -63,6 +64,11 @@ struct Lap {
 }
 
 impl Lap {
+    /// Of the runs that must be merged for `partition` to have none in a victim.
+    fn run_bytes(&self, partition: &Partition) -> u64 {
+        partition.runs[partition.runs_before(&self.victims)..].iter().map(|run| run.bytes).sum()
+    }
+
     fn live_bytes(&self, writer: &Writer) -> u64 {
         self.victims.iter().filter_map(|it| writer.files.get(it)).map(|it| it.live_bytes).sum()
     }
@@ -107,10 +113,20 @@ impl Collector {
         }
         if !found.partitions.is_empty() {
             let mut upkeep = Upkeep::begin(store, meanwhile);
-            let mut places = Vec::from_iter(found.partitions.iter().map(|it| index.place_of(it)));
-            places.dedup();
-            moved_bytes += places.iter().map(|it| upkeep.partition(*it).run_bytes()).sum::<u64>();
-            upkeep.flush(&places, Merge::Whole, usize::MAX)?;
+            // A flush of a delta comes to nothing if writes overtake it.
+            for merge in [Merge::OutOf(&self.lap.victims), Merge::Whole] {
+                let mut places =
+                    Vec::from_iter(found.partitions.iter().map(|it| index.place_of(it)));
+                places.dedup();
+                places.retain(|it| self.lap.run_bytes(&upkeep.partition(*it)) > 0);
+                if !places.is_empty() {
+                    moved_bytes += places
+                        .iter()
+                        .map(|it| self.lap.run_bytes(&upkeep.partition(*it)))
+                        .sum::<u64>();
+                    upkeep.flush(&places, merge, usize::MAX)?;
+                }
+            }
         }
         let mut writer = store.writer.lock();
         for pointer in &found.pointers {
@@ -216,9 +232,9 @@ impl Collector {
             let partition = index.partition_of(&found.end);
             let start = std::mem::replace(&mut found.end, partition.range.end.clone());
             searched_bytes += partition.run_bytes() as usize;
-            if partition.runs.iter().any(|run| self.lap.victims.contains(&run.directory.file)) {
+            if let run_bytes @ 1.. = self.lap.run_bytes(&partition) {
                 found.partitions.push(partition.range.start.clone());
-                rewritten_bytes += partition.run_bytes() as usize;
+                rewritten_bytes += run_bytes as usize;
             }
             let mut take = |key: &[u8], pointer: Pointer| {
                 found.pointers.push(pointer);

@@ -4,6 +4,7 @@
 //! the changes that came meanwhile, before it takes that partition's place. The flush of a [`Delta`] changes only the
 //! runs, and what came meanwhile stays in the delta.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
@@ -20,17 +21,31 @@ use super::streams::{Appends, Stream};
 use super::upkeep::Upkeep;
 use super::usage::Tally;
 use super::writer::{Record, Writer};
+use crate::values::FileNumber;
 use crate::{KEY_END, Result};
 
 /// Leaves that deletes have left smaller than this on average are packed anew.
 const LEAF_BYTES_MIN: usize = 700;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Merge {
+pub enum Merge<'a> {
     AsNeeded,
+    /// As needed, and at least the runs in these files. Most are small, and the oldest is not worth rewriting for them.
+    OutOf(&'a BTreeSet<FileNumber>),
     Whole,
     /// For a resident partition, which a write may change again before it could be paged out by itself.
     AndPageOut,
+}
+
+impl Merge<'_> {
+    /// How many of the partition's runs may stay as they are.
+    fn kept_max(self, partition: &Partition) -> usize {
+        match self {
+            Self::AsNeeded => partition.runs.len(),
+            Self::OutOf(files) => partition.runs_before(files),
+            Self::Whole | Self::AndPageOut => 0,
+        }
+    }
 }
 
 /// What a flush writes for one partition.
@@ -104,12 +119,12 @@ impl Upkeep<'_> {
         let (old, unflushed) = (self.partition(place), &self.unflushed[place]);
         // Only a whole flush splits a partition, or spares it the reading of runs that may be damaged.
         let may_be_partial = old.is_resident
-            && merge == Merge::AsNeeded
             && self.store.is_sound()
             && !old.needs_old_index()
             && self.large_bytes(&old).is_none();
         if let Some(delta) = unflushed.delta.as_ref().filter(|_| may_be_partial)
-            && let kept @ 1.. = runs_to_keep_resident(&old, delta.bytes() as u64)
+            && let kept @ 1.. =
+                runs_to_keep_resident(&old, delta.bytes() as u64).min(merge.kept_max(&old))
         {
             return Source::Delta {
                 partition: old.paged_out(Layer::default()),
@@ -236,7 +251,7 @@ impl Writer {
 /// The part of a flush that runs without the writer's lock.
 struct Flush<'a> {
     store: &'a Store,
-    merge: Merge,
+    merge: Merge<'a>,
     partition_bytes: usize,
     merge_divisor_max: u64,
     /// Whether the index may come to be paged out, and so is worth keeping in the kernel's cache.
@@ -252,12 +267,14 @@ impl Flush<'_> {
         let records = &self.store.index.records;
         match source {
             Source::Layer(old, mut flushed) => {
-                let (kept, cleared_rows) = if old.is_resident || self.merge == Merge::Whole {
+                let kept_max = self.merge.kept_max(&old);
+                let (kept, cleared_rows) = if old.is_resident || kept_max == 0 {
                     (0, 0)
                 } else if self.store.is_sound() {
                     let cleared_rows = old.cleared_rows(records)?;
                     (
-                        runs_to_keep_paged_out(&old, cleared_rows, self.merge_divisor_max),
+                        runs_to_keep_paged_out(&old, cleared_rows, self.merge_divisor_max)
+                            .min(kept_max),
                         cleared_rows,
                     )
                 } else {

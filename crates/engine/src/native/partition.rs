@@ -3,6 +3,7 @@
 //! If it is *resident*, the layer has all its rows, and reads ignore the runs. If it is *paged out*, the layer has
 //! only the changes since the last flush, so that a write reads nothing. The runs are alike either way.
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -13,6 +14,7 @@ use super::merging_scan;
 use super::records::{Attempt, Reach, Records};
 use super::run::{Directory, Run};
 use crate::Direction;
+use crate::values::FileNumber;
 
 /// A scan in reverse, or over the old index, merges a window of leaves at a time. The window grows fourfold, up to this.
 const WINDOW_LEAVES_MAX: usize = 256;
@@ -50,6 +52,11 @@ impl Partition {
 
     pub fn run_bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes).sum()
+    }
+
+    /// How many of its runs are older than any that is in one of `files`.
+    pub fn runs_before(&self, files: &BTreeSet<FileNumber>) -> usize {
+        self.runs.iter().take_while(|run| !files.contains(&run.directory.file)).count()
     }
 
     /// Shows `take` the entry of `key`, once. `take` must not use the cache.
