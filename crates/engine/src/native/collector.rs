@@ -8,23 +8,24 @@
 //! writes have made as much new garbage. So the disk gets an even load, and not a lap's worth at once.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::sync::mpsc::Receiver;
+
+use rustc_hash::FxHashSet;
 
 use super::census::Census;
 use super::change::Change;
 use super::flush::Merge;
 use super::index::Index;
-use super::leaf::{self, Cursor, Entry};
+use super::leaf::{Cursor, Entry};
 use super::partition::Partition;
-use super::records::{Miss, Reach};
+use super::records::Miss;
 use super::store::{Claim, Meanwhile, Store};
 use super::streams::{Stream, Synced};
 use super::upkeep::Upkeep;
 use super::usage::FileUsage;
 use super::writer::{Record, Writer};
 use crate::values::{FileNumber, Pointer, Reads};
-use crate::{Direction, KEY_END, Limit, Result, Rows};
+use crate::{KEY_END, Limit, Result, Rows};
 
 /// A lap begins once there is this much garbage for each live byte. More would save copying, but with the journal
 /// and a lap's copies the files would pass 1.5 times the data.
@@ -222,8 +223,7 @@ impl Collector {
         let (rows, end) = (std::mem::take(&mut self.lap.rows), self.lap.position.clone());
         let mut found = Found { rows, end, ..Found::default() };
         let limit = Limit { rows: usize::MAX, bytes: step_bytes };
-        let in_victim =
-            |entry: Entry| entry.pointer().filter(|it| self.lap.victims.contains(&it.file));
+        let victims = FxHashSet::from_iter(self.lap.victims.iter().copied());
         let (mut rewritten_bytes, mut searched_bytes) = (0, 0);
         while found.end != KEY_END
             && !found.rows.is_limited()
@@ -236,33 +236,16 @@ impl Collector {
                 found.partitions.push(partition.range.start.clone());
                 rewritten_bytes += run_bytes as usize;
             }
-            let mut take = |key: &[u8], pointer: Pointer| {
+            let take = |key: &[u8], pointer: Pointer| {
                 found.pointers.push(pointer);
                 let flow = found.rows.push_blank(key, pointer.bytes, limit);
                 flow.map_break(|()| found.end = [key, &[0]].concat())
             };
-            if partition.is_resident {
-                let leaves = partition.layer.leaves_in(&start..&partition.range.end);
-                _ = leaf::visit_pointers(leaves, in_victim, |key, pointer| match *key < *start {
-                    true => ControlFlow::Continue(()),
-                    false => take(key, pointer),
-                });
-                continue;
-            }
-            let mut entries = partition.layer.leaves().flat_map(|leaf| leaf::entries(leaf));
-            if partition.runs.iter().all(|run| run.value_bytes == 0)
-                && !entries.any(|it| in_victim(it).is_some())
-            {
-                continue;
-            }
-            _ = partition.scan(
-                &start..KEY_END,
-                Direction::Forward,
+            partition.visit_pointers(
+                &start,
                 &index.records,
-                Reach::Bulk,
-                &mut |key, entry| {
-                    in_victim(entry).map_or(ControlFlow::Continue(()), |it| take(key, it))
-                },
+                |file| victims.contains(&file),
+                take,
             )?;
         }
         for (slot, ((key, _), pointer)) in found.rows.iter().zip(&found.pointers).enumerate() {

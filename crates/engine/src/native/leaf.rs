@@ -10,7 +10,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use crate::values::Pointer;
+use crate::values::{FileNumber, Pointer};
 
 /// About the most that a row's lengths and pointer take.
 const ROW_OVERHEAD_BYTES: usize = 16;
@@ -61,8 +61,8 @@ impl<'a> Encoded<'a> {
             Entry::Deleted
         } else {
             let mut body = self.body;
-            let [file, offset, bytes] = [(); 3].map(|()| take_number(&mut body));
-            Entry::Pointer(Pointer { file, offset, bytes: bytes as usize })
+            let (file, offset) = (take_number(&mut body), take_number(&mut body));
+            Entry::Pointer(Pointer { file, offset, bytes: take_number(&mut body) as usize })
         }
     }
 }
@@ -186,10 +186,10 @@ pub fn entries(mut leaf: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || Encoded::take(&mut leaf).map(Encoded::entry))
 }
 
-/// Visits the rows for which `pick` gives a pointer. They are few, so only their keys are built, from back to front.
+/// Visits the rows that point to a file that `is_wanted`. They are few, so only their keys are built, from back to front.
 pub fn visit_pointers<'a>(
     leaves: impl Iterator<Item = &'a [u8]>,
-    pick: impl Fn(Entry) -> Option<Pointer>,
+    is_wanted: impl Fn(FileNumber) -> bool,
     mut visit: impl FnMut(&[u8], Pointer) -> ControlFlow<()>,
 ) -> ControlFlow<()> {
     let (mut suffixes, mut key) = (Vec::new(), Vec::new());
@@ -197,7 +197,10 @@ pub fn visit_pointers<'a>(
         suffixes.clear();
         while let Some(row) = Encoded::take(&mut leaf) {
             suffixes.push((row.shared, row.suffix));
-            let Some(pointer) = pick(row.entry()) else { continue };
+            if row.is_inline || row.body.is_empty() || !is_wanted(take_number(&mut { row.body })) {
+                continue;
+            }
+            let pointer = row.entry().pointer().expect("it has no value, and is no tombstone");
             let mut unknown = row.shared + row.suffix.len();
             key.resize(unknown, 0);
             for &(shared, suffix) in suffixes.iter().rev() {

@@ -13,8 +13,8 @@ use super::leaf::{self, Decoded, Entry, Tombstones};
 use super::merging_scan;
 use super::records::{Attempt, Reach, Records};
 use super::run::{Directory, Run};
-use crate::Direction;
-use crate::values::FileNumber;
+use crate::values::{FileNumber, Pointer};
+use crate::{Direction, KEY_END};
 
 /// A scan in reverse, or over the old index, merges a window of leaves at a time. The window grows fourfold, up to this.
 const WINDOW_LEAVES_MAX: usize = 256;
@@ -134,6 +134,54 @@ impl Partition {
             leaves = WINDOW_LEAVES_MAX.min(4 * leaves);
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// Visits in order the rows from `start` on that point to a file that `is_wanted`. They are few, so each run is
+    /// searched by itself, which is several times faster than merging them.
+    pub fn visit_pointers(
+        &self,
+        start: &[u8],
+        records: &Records,
+        is_wanted: impl Fn(FileNumber) -> bool,
+        mut visit: impl FnMut(&[u8], Pointer) -> ControlFlow<()>,
+    ) -> Attempt<()> {
+        let range = overlap(start..KEY_END, self.range());
+        let mut visit =
+            |key: &[u8], it| if key < start { ControlFlow::Continue(()) } else { visit(key, it) };
+        if self.is_resident {
+            _ = leaf::visit_pointers(self.layer.leaves_in(range), is_wanted, visit);
+            return Ok(());
+        }
+        // The runs before the first with a pointer can hide none.
+        let first = self.runs.iter().take_while(|run| run.value_bytes == 0).count();
+        let mut layers = Vec::new();
+        if first == 0 && self.needs_old_index() {
+            let (mut all, layer) = (self.range.clone(), layers.push_mut(Layer::new(self.range())));
+            let old =
+                records.old_leaves(&mut all, (Direction::Forward, usize::MAX), Reach::Bulk)?;
+            old.into_iter().for_each(|leaf| layer.push(leaf));
+        }
+        for record in self.directories(first, records, Reach::Bulk)? {
+            let (directory, layer) =
+                (Directory::new(&record), layers.push_mut(Layer::new(self.range())));
+            let leaves = records.pages(&directory.leaves_in(range.clone()), Reach::Bulk)?;
+            leaves.into_iter().for_each(|leaf| layer.push(leaf));
+            directory.clears().iter().for_each(|clear| layer.add_clear(borrowed(clear)));
+        }
+        let (layers, mut found) = (Vec::from_iter(layers.iter().chain([&self.layer])), Vec::new());
+        for (age, layer) in layers.iter().enumerate() {
+            _ = leaf::visit_pointers(layer.leaves_in(range.clone()), &is_wanted, |key, pointer| {
+                let hides =
+                    |newer: &&Layer| newer.get(key).is_some() || covers(newer.clears(), key);
+                if !layers[age + 1..].iter().any(hides) {
+                    found.push((key.to_vec(), pointer));
+                }
+                ControlFlow::Continue(())
+            });
+        }
+        found.sort_by(|a, b| a.0.cmp(&b.0));
+        _ = found.iter().try_for_each(|(key, pointer)| visit(key, *pointer));
+        Ok(())
     }
 
     /// Reads what the runs have of `range`, only to meet any damage.
