@@ -21,7 +21,7 @@ pub struct Twin {
     folder: Arc<MemoryFolder>,
     store: Store,
     random: Rng,
-    /// How many writes are durable. The metadata of each write is its number.
+    /// How many writes are durable. The metadata of each write begins with its number.
     durable: usize,
     unsynced: Vec<SimpleBatch>,
 }
@@ -39,7 +39,7 @@ impl Twin {
         self.arm(30);
         let (store, batch) = (&self.store, self.unsynced.last().expect("it was just added"));
         let (number, outcome) = (self.durable + self.unsynced.len(), OnceCell::new());
-        let race = || _ = outcome.get_or_init(|| store.write_at_once(batch, &number.to_le_bytes()));
+        let race = || _ = outcome.get_or_init(|| store.write_at_once(batch, &metadata(number)));
         if number % 23 == 0 {
             _ = store.begin_purge();
         }
@@ -156,7 +156,7 @@ impl Twin {
         loop {
             let mut rest = (self.durable + 1..).zip(&self.unsynced).skip(written);
             let outcome =
-                rest.try_for_each(|(number, batch)| self.store.write(batch, &number.to_le_bytes()));
+                rest.try_for_each(|(number, batch)| self.store.write(batch, &metadata(number)));
             let Err(error) = outcome.and_then(|()| then(&self.store)) else { return };
             self.excuse(&error);
             written = self.recover();
@@ -220,11 +220,15 @@ fn open_as(
     let disk_reserve_bytes = if random.u8(..4) == 0 { 1 << 40 } else { 0 };
     let budget = Budget::new(8 << random.u8(10..18), disk_reserve_bytes);
     let store = Store::open(Setting { condition, ..setting(folder, budget) }, None)?;
-    let metadata = store.metadata();
-    Ok((
-        store,
-        metadata.map_or(0, |it| usize::from_le_bytes(it.try_into().expect("it is a number"))),
-    ))
+    let Some(found) = store.metadata() else { return Ok((store, 0)) };
+    let number = usize::from_le_bytes(*found.first_chunk().expect("it begins with a number"));
+    assert!(found == metadata(number), "the native engine has recovered wrong metadata");
+    Ok((store, number))
+}
+
+/// Most of it is that of the write before, at another offset.
+fn metadata(number: usize) -> Vec<u8> {
+    number.to_le_bytes().into_iter().chain((number..number + 100).map(|it| it as u8)).collect()
 }
 
 #[cfg(test)]
