@@ -11,7 +11,7 @@ use futures::executor::block_on;
 use ledgerline_engine::{Direction, Engine, KEY_END, Limit, NativeEngine, SimpleBatch};
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/layouts");
-const SAMPLES: [&str; 2] = ["3", "3-with-parity"];
+const SAMPLES: [&str; 3] = ["3", "3-with-parity", "4"];
 /// So little that a sample has many partitions, some with several runs.
 const MEMORY_BYTES: usize = 64 << 10;
 const ROUNDS: u8 = 42;
@@ -33,6 +33,11 @@ fn batch(round: u8, model: &mut Model) -> Arc<SimpleBatch> {
     batch.into()
 }
 
+/// From layout 4 on, it is long enough for the journal to have only what changes in it.
+fn metadata(sample: &str, round: u8) -> Vec<u8> {
+    [round].into_iter().chain(0..if sample < "4" { 0 } else { 200 }).collect()
+}
+
 fn tar(action: &str, name: &str, folder: &Path) {
     let archive = format!("{ARCHIVES}/{name}.tar.xz");
     let status = Command::new("tar").args([action, &archive, "live"]).current_dir(folder).status();
@@ -43,7 +48,8 @@ fn write_sample(name: &str) {
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Model::new());
     let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, 0);
     block_on(engine.open()).unwrap();
-    (0..ROUNDS).for_each(|it| block_on(engine.write(batch(it, &mut model), vec![it])).unwrap());
+    (0..ROUNDS)
+        .for_each(|it| block_on(engine.write(batch(it, &mut model), metadata(name, it))).unwrap());
     block_on(engine.make_durable()).and_then(|()| block_on(engine.close())).unwrap();
     tar("-cJf", name, folder.path());
 }
@@ -59,11 +65,11 @@ fn each_sample_opens_whole_and_takes_writes() {
         (0..ROUNDS).for_each(|round| _ = batch(round, &mut model));
         let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, 0);
         for round in ROUNDS..ROUNDS + 10 {
-            assert_eq!(block_on(engine.open()), Ok(Some(vec![round - 1])), "{name}");
+            assert_eq!(block_on(engine.open()), Ok(Some(metadata(name, round - 1))), "{name}");
             let all = Limit { rows: usize::MAX, bytes: usize::MAX };
             let rows = block_on(engine.scan_stored(b""..KEY_END, Direction::Forward, all)).unwrap();
             assert!(rows.iter().eq(model.iter().map(|it| (&it.0[..], &it.1[..]))), "{name}");
-            block_on(engine.write(batch(round, &mut model), vec![round])).unwrap();
+            block_on(engine.write(batch(round, &mut model), metadata(name, round))).unwrap();
             block_on(engine.make_durable()).unwrap();
         }
     }

@@ -9,6 +9,7 @@ use super::journal::Sequence;
 use super::layer::{CLEAR_OVERHEAD_BYTES, Edit, borrowed, overlap};
 use super::leaf::{self, Entry, Row, Tombstones};
 use super::merge_policy::delta_bytes_max;
+use super::metadata::Metadata;
 use super::partition::Partition;
 use super::usage::Tally;
 use crate::values::{Cache, FileNumber};
@@ -16,8 +17,9 @@ use crate::values::{Cache, FileNumber};
 /// A record of the journal begins with this, in postcard's encoding. Its rows follow, as one leaf.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Change<'a> {
-    /// The collector's changes have none.
-    pub metadata: Option<&'a [u8]>,
+    /// The collector's changes leave it as it is.
+    #[serde(borrow)]
+    pub metadata: Metadata<'a>,
     /// The value files that have grown, and their new lengths.
     pub files: Vec<(FileNumber, u64)>,
     pub clears: Vec<(&'a [u8], &'a [u8])>,

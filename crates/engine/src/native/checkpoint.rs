@@ -24,6 +24,8 @@ use crate::{EngineError, LAYOUT, Result};
 pub const NAME: &str = "CHECKPOINT";
 pub const COPY_NAME: &str = "CHECKPOINT.copy";
 const DRAFT_NAME: &str = "CHECKPOINT.new";
+/// It differs only in that its journal has no [patched metadata](super::metadata).
+const OLDEST_LAYOUT: u8 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -103,7 +105,7 @@ impl Checkpoint {
             .split_last_chunk()
             .filter(|(it, sum)| XxHash3_64::oneshot(it).to_le_bytes() == **sum);
         match intact {
-            Some(([LAYOUT, content @ ..], _)) => {
+            Some(([OLDEST_LAYOUT..=LAYOUT, content @ ..], _)) => {
                 postcard::from_bytes(content).map(Some).map_err(|error| {
                     EngineError::Corrupt(format!("the checkpoint does not decode: {error}"))
                 })

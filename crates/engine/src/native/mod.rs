@@ -41,6 +41,7 @@ mod leaf;
 mod memory;
 mod merge_policy;
 mod merging_scan;
+mod metadata;
 mod old_index;
 mod parity;
 mod partition;

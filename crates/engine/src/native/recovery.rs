@@ -97,7 +97,7 @@ impl Store {
             journal.replay(first, checkpointed, dispensable, reading, |sequence, record| {
                 let change = record.map(|it| Change::decode(it).0).unwrap_or_default();
                 if sequence > checkpointed {
-                    change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
+                    change.metadata.apply(&mut writer.metadata);
                     for &(number, bytes) in &change.files {
                         writer.files.entry(number).or_default().bytes = bytes;
                         writer.next_file = writer.next_file.max(number + 1);

@@ -14,6 +14,7 @@ use super::collector::Collector;
 use super::index::Index;
 use super::journal::{self, Journal};
 use super::leaf::{Entry, Row};
+use super::metadata::Metadata;
 use super::records::Diagnose;
 use super::streams::Synced;
 use super::upkeep::{Progress, Upkeep};
@@ -122,8 +123,15 @@ impl Store {
         let synced = self.separate_values(&mut rows).inspect_err(|error| self.stop(error))?;
         let clears = batch.clears().map(|clear| (clear.start, clear.end)).collect();
         let files = synced.iter().flat_map(Synced::files).collect();
-        let change = Change { metadata: Some(metadata), files, clears };
+        let change = Change { metadata: self.metadata_change(metadata), files, clears };
         self.with_journal(|journal| self.commit(journal, &change, &rows, synced))
+    }
+
+    /// An earlier release must not meet a patch, so there is none before a checkpoint has this one's layout.
+    fn metadata_change<'a>(&self, new: &'a [u8]) -> Metadata<'a> {
+        let writer = self.writer.lock();
+        let old = writer.metadata.as_ref().filter(|_| writer.written.checkpoints > 0);
+        old.map_or(Metadata::Whole(new), |old| Metadata::between(old, new))
     }
 
     pub fn commit(
@@ -141,7 +149,7 @@ impl Store {
         writer.written.journal += bytes;
         synced.into_iter().for_each(|it| writer.take_back(it));
         writer.apply(sequence, &change.clears, rows, |_| true);
-        change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
+        change.metadata.apply(&mut writer.metadata);
         writer.watchers.retain(|watcher| watcher.send((sequence, record.clone())).is_ok());
         writer.fit_caches();
         self.debt_bytes.store(writer.debt_bytes(), Relaxed);
