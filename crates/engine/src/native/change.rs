@@ -62,8 +62,17 @@ pub struct Unflushed {
     pub tally: Tally,
     /// How many tombstones it was given while it was paged out.
     pub deleted_rows: u64,
-    /// Empty while it is paged out. `None` if so much has changed that the next flush writes all rows.
+    /// How many rows it was given while it was resident.
+    pub changed_rows: u64,
+    /// Empty while it is paged out. `None` if so much changes that the next flush writes all rows.
     pub delta: Option<Delta>,
+}
+
+impl Unflushed {
+    /// Whether the changes of a resident partition can be told from its other rows.
+    pub fn is_known(&self) -> bool {
+        self.since.is_none() || self.delta.is_some()
+    }
 }
 
 impl Default for Unflushed {
@@ -72,6 +81,7 @@ impl Default for Unflushed {
             since: None,
             tally: Tally::default(),
             deleted_rows: 0,
+            changed_rows: 0,
             delta: Some(Delta::default()),
         }
     }
@@ -130,6 +140,7 @@ impl<'a> Prepared<'a> {
         unflushed.since.get_or_insert(sequence);
         if partition.is_resident {
             let clear = self.clear.clone().map(|it| overlap(it, partition.range()));
+            unflushed.changed_rows += self.rows.len() as u64;
             let add = |it: Delta| it.with(sequence, clear, self.rows, delta_bytes_max(partition));
             unflushed.delta = unflushed.delta.take().and_then(add);
         } else if self.clear.is_none() {

@@ -67,7 +67,7 @@ struct Lap {
 impl Lap {
     /// Of the runs that must be merged for `partition` to have none in a victim.
     fn run_bytes(&self, partition: &Partition) -> u64 {
-        partition.runs[partition.runs_before(&self.victims)..].iter().map(|run| run.bytes).sum()
+        partition.runs[partition.runs_spared(&self.victims)..].iter().map(|run| run.bytes).sum()
     }
 
     fn live_bytes(&self, writer: &Writer) -> u64 {

@@ -34,6 +34,8 @@ fn write(store: &Store, rows: impl Iterator<Item = u32>, stamp: u8) {
 fn filled(folder: &Arc<MemoryFolder>, memory_bytes: usize) -> Store {
     let store = open(folder, memory_bytes);
     (0..ROWS).step_by(10_000).for_each(|first| write(&store, first..first + 10_000, 0));
+    // After so many changes, the next flush is whole.
+    (2..22).for_each(|stamp| write(&store, (0..ROWS).step_by(1000), stamp));
     store
 }
 

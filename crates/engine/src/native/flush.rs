@@ -13,7 +13,9 @@ use super::change::{Change, Prepared, Unflushed, rows_in};
 use super::delta::Delta;
 use super::layer::Layer;
 use super::leaf::{self, Decoded, Entry, Tombstones};
-use super::merge_policy::{delta_bytes_max, runs_to_keep_paged_out, runs_to_keep_resident};
+use super::merge_policy::{
+    delta_bytes_max, is_delta_worthwhile, runs_to_keep_paged_out, runs_to_keep_resident,
+};
 use super::partition::Partition;
 use super::run::Run;
 use super::store::Store;
@@ -30,7 +32,7 @@ const LEAF_BYTES_MIN: usize = 700;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Merge<'a> {
     AsNeeded,
-    /// As needed, and at least the runs in these files. Most are small, and the oldest is not worth rewriting for them.
+    /// As needed, and so that no run is left in these files.
     OutOf(&'a BTreeSet<FileNumber>),
     Whole,
     /// For a resident partition, which a write may change again before it could be paged out by itself.
@@ -42,7 +44,7 @@ impl Merge<'_> {
     fn kept_max(self, partition: &Partition) -> usize {
         match self {
             Self::AsNeeded => partition.runs.len(),
-            Self::OutOf(files) => partition.runs_before(files),
+            Self::OutOf(files) => partition.runs_spared(files),
             Self::Whole | Self::AndPageOut => 0,
         }
     }
@@ -50,8 +52,8 @@ impl Merge<'_> {
 
 /// What a flush writes for one partition.
 enum Source {
-    /// Its layer, whose [tally](Unflushed::tally) is given. The result takes the partition's place.
-    Layer(Arc<Partition>, Tally),
+    /// Its layer, with its [tally](Unflushed::tally). The result takes the partition's place.
+    Layer { old: Arc<Partition>, tally: Tally, changed_rows: u64 },
     /// The delta of a resident one, of which only the range and the runs are given. Its layer stays where it is.
     Delta { partition: Partition, delta: Delta, kept: usize },
 }
@@ -80,7 +82,7 @@ impl Upkeep<'_> {
         let sources = Vec::from_iter(places.iter().map_while(|&place| {
             let source = (source_bytes <= bytes_max).then(|| self.source(place, merge))?;
             source_bytes += match &source {
-                Source::Layer(old, _) => old.layer.bytes(),
+                Source::Layer { old, .. } => old.layer.bytes(),
                 Source::Delta { delta, .. } => delta.bytes(),
             };
             Some((place, source))
@@ -132,7 +134,7 @@ impl Upkeep<'_> {
                 kept,
             };
         }
-        Source::Layer(old, unflushed.tally.clone())
+        Source::Layer { old, tally: unflushed.tally.clone(), changed_rows: unflushed.changed_rows }
     }
 
     pub fn load(&mut self, place: usize) -> Result<()> {
@@ -150,11 +152,11 @@ impl Upkeep<'_> {
 }
 
 impl Writer {
-    /// Frees the layer of a resident partition that has a delta. It writes nothing.
+    /// Frees the layer of a resident partition that [may be](Unflushed::is_known) paged out. It writes nothing.
     pub fn page_out(&mut self, place: usize) {
         let (old, unflushed) = (self.partition(place), &self.unflushed[place]);
-        let delta = unflushed.delta.as_ref().expect("the runs lack some changes");
-        let layer = delta.to_layer(old.range());
+        assert!(unflushed.is_known(), "the runs lack some changes");
+        let layer = unflushed.delta.as_ref().unwrap_or(&Delta::default()).to_layer(old.range());
         let entries = layer.leaves().flat_map(|leaf| leaf::entries(leaf));
         let own = Unflushed {
             since: unflushed.since,
@@ -187,6 +189,7 @@ impl Writer {
             Arc::make_mut(&mut writer.index.partitions.write()[place]).runs = runs;
             let unflushed = &mut writer.unflushed[place];
             (unflushed.delta, unflushed.since) = (Some(rest), since);
+            unflushed.changed_rows = 0;
             unflushed.tally.absorb(&flushed, -1);
         });
         grown.apply(&mut self.files, 1);
@@ -266,22 +269,25 @@ impl Flush<'_> {
     fn write(&mut self, place: usize, source: Source, appends: &mut Appends) -> Result<()> {
         let records = &self.store.index.records;
         match source {
-            Source::Layer(old, mut flushed) => {
-                let kept_max = self.merge.kept_max(&old);
-                let (kept, cleared_rows) = if old.is_resident || kept_max == 0 {
+            Source::Layer { old, tally: mut flushed, changed_rows } => {
+                let (kept, cleared_rows) = if old.is_resident || self.merge.kept_max(&old) == 0 {
                     (0, 0)
                 } else if self.store.is_sound() {
                     let cleared_rows = old.cleared_rows(records)?;
                     (
-                        runs_to_keep_paged_out(&old, cleared_rows, self.merge_divisor_max)
-                            .min(kept_max),
+                        runs_to_keep_paged_out(&old, cleared_rows, self.merge_divisor_max),
                         cleared_rows,
                     )
                 } else {
                     (old.runs.len(), 0)
                 };
                 let parts = self.write_runs(&old, (kept, cleared_rows), &mut flushed, appends)?;
-                let parts = parts.into_iter().map(|it| (it, Unflushed::default())).collect();
+                let changed_rows = changed_rows / parts.len() as u64;
+                let begin = |part: Partition| {
+                    let delta = is_delta_worthwhile(&part, changed_rows).then(Delta::default);
+                    (part, Unflushed { delta, ..Unflushed::default() })
+                };
+                let parts = parts.into_iter().map(begin).collect();
                 self.successors.push(Successor { place, parts, flushed });
             }
             Source::Delta { mut partition, delta, kept } => {

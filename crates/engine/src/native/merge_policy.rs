@@ -14,6 +14,12 @@ pub fn delta_bytes_max(partition: &Partition) -> usize {
     partition.runs.first().map_or(0, |oldest| (oldest.bytes / DELTA_DIVISOR) as usize)
 }
 
+/// Whether a resident partition that has been flushed whole, after so many `changed_rows`, is to keep a delta. One that
+/// goes on changing that much would only spend time and memory on it.
+pub fn is_delta_worthwhile(partition: &Partition, changed_rows: u64) -> bool {
+    partition.runs.first().is_some_and(|oldest| changed_rows <= oldest.rows / DELTA_DIVISOR)
+}
+
 /// A resident partition hides no garbage from the collector, so only the size of its runs counts. All are merged once
 /// they are a third to two thirds too large. The share varies, or partitions of one age would fall due together.
 pub fn runs_to_keep_resident(partition: &Partition, delta_bytes: u64) -> usize {

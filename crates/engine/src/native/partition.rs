@@ -54,9 +54,14 @@ impl Partition {
         self.runs.iter().map(|run| run.bytes).sum()
     }
 
-    /// How many of its runs are older than any that is in one of `files`.
-    pub fn runs_before(&self, files: &BTreeSet<FileNumber>) -> usize {
-        self.runs.iter().take_while(|run| !files.contains(&run.directory.file)).count()
+    /// How many of its runs can stay when `files` are emptied. A small run there is not worth rewriting the oldest for,
+    /// unless the partition is paged out, and so its reads gain.
+    pub fn runs_spared(&self, files: &BTreeSet<FileNumber>) -> usize {
+        match self.runs.iter().position(|run| files.contains(&run.directory.file)) {
+            None => self.runs.len(),
+            Some(first) if self.is_resident => first,
+            Some(_) => 0,
+        }
     }
 
     /// Shows `take` the entry of `key`, once. `take` must not use the cache.

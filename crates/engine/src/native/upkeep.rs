@@ -420,9 +420,9 @@ impl<'a> Upkeep<'a> {
     /// Pages out the first of `places`. If that takes a flush, the next ones share its sync.
     fn evict(&mut self, places: &[usize]) -> Result<bool> {
         match places.first() {
-            Some(&place) if self.unflushed[place].delta.is_some() => self.page_out(place),
+            Some(&place) if self.unflushed[place].is_known() => self.page_out(place),
             Some(_) => {
-                let changed = places.iter().take_while(|it| self.unflushed[**it].delta.is_none());
+                let changed = places.iter().take_while(|it| !self.unflushed[**it].is_known());
                 self.flush(&places[..changed.count()], Merge::AndPageOut, self.budget.step_bytes())?
             }
             None => return Ok(false),
