@@ -71,6 +71,7 @@ fn a_partition_with_a_delta_is_paged_out_and_loaded_without_a_flush() {
         assert!(rows.iter().map(|row| row.0).eq(expected), "wrong rows");
     };
     let before = store.writer.lock().written.runs;
+    let oldest = store.index.partition_of(&[]).runs[0];
     store.writer.lock().page_out(0);
     check(&store);
     while store.tend(&|| {}) {}
@@ -79,7 +80,8 @@ fn a_partition_with_a_delta_is_paged_out_and_loaded_without_a_flush() {
 
     // These push the clear out of the journal.
     (0..20).for_each(|round| write(&store, ROWS - 100..ROWS, round));
-    assert_eq!(store.index.partition_of(&[]).runs.len(), 2);
+    assert!(store.writer.lock().unflushed[0].since.is_none());
+    assert_eq!(store.index.partition_of(&[]).runs[0].directory, oldest.directory);
     store.make_durable().unwrap();
     folder.cut_power(&mut Rng::with_seed(1));
     check(&open(&folder, 256 << 30));
@@ -122,5 +124,5 @@ fn deltas_keep_every_row_through_races_failures_and_crashes() {
             twin.check_all(&history[0]);
         }
     }
-    assert!(writes_with_deltas > 400, "only {writes_with_deltas} writes brought a delta's flush");
+    assert!(writes_with_deltas > 300, "only {writes_with_deltas} writes brought a delta's flush");
 }

@@ -29,7 +29,12 @@ pub fn runs_to_keep_resident(partition: &Partition, delta_bytes: u64) -> usize {
     if partition.run_bytes() + delta_bytes >= needed_bytes + tolerated_bytes {
         return 0;
     }
-    larger_runs(partition, delta_bytes)
+    // No read looks at them, so none is merged while there may be more.
+    if partition.runs.len() < RUNS_MAX {
+        partition.runs.len()
+    } else {
+        larger_runs(partition, delta_bytes)
+    }
 }
 
 /// All runs are merged once the newer ones may have made a third of the oldest garbage, large values included. The
