@@ -192,7 +192,9 @@ mod tests {
             conflicts_per_second: 154,
             ..Default::default()
         };
-        let report = NodeReport { resolver: Some(rates), ..NodeReport::default() };
+        let mut report = NodeReport { resolver: Some(rates), ..NodeReport::default() };
+        report.commit_rates.committed_per_second = 16;
+        report.commit_rates.conflicts_per_second = 154;
         let node = NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report };
         let text =
             Report(&Status { available: true, nodes: vec![node], ..Status::default() }).to_string();

@@ -3,7 +3,7 @@
 //! No stale index entry can be committed, because:
 //!
 //! - Each record lists the entries that were written with it, and those are what is cleared. The
-//!   present [`Record::index`] may not be the one that made them.
+//!   present [`index`](super::Record::index) may not be the one that made them.
 //! - An attempt claims a record's first row, and notes the record, in the same step as it writes. A later
 //!   write must have read that note, and replaces it. So this holds for calls that overlap, and under any options.
 //! - That step conflicts over the first row, whichever handle has read it.
