@@ -184,6 +184,7 @@ impl Tls {
         let connecting =
             self.current().connector.connect(server_name(Trust::Node), Stream::new(stream));
         let mut stream = connecting.await.map_err(explain)?;
+        stream.get_mut().0.reads_ahead = true;
         match stream.read_u8().await.map_err(explain)? {
             WELCOME => Ok(Box::new(TlsStream::from(stream))),
             _ => Err(refused("it does not speak Ledgerline's protocol")),
@@ -199,6 +200,7 @@ impl Tls {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let trust = certificate.and_then(kind_of);
         let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
+        stream.get_mut().0.reads_ahead = trust == Trust::Node;
         stream.write_u8(WELCOME).await?;
         stream.flush().await?;
         Ok((stream.into(), trust))
