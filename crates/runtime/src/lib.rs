@@ -124,6 +124,8 @@ pub trait Environment: Send + Sync + 'static {
 pub struct Usage {
     /// Processor time of all threads, kernel included.
     pub cpu: Duration,
+    /// That of the calling thread alone.
+    pub thread_cpu: Duration,
     /// Time for which the event loop had work to do.
     pub busy: Duration,
 }

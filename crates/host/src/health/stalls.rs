@@ -29,14 +29,18 @@ pub async fn watch(host: Rc<Host>) {
         // Sleeps of a fixed length could keep step with a CPU quota's period, and never be late.
         let fraction = 0.1 + 0.9 * runtime.random_fraction();
         let sleep = if is_idle { INTERVAL_IDLE } else { INTERVAL }.mul_f64(fraction);
-        let (start, cpu) = (runtime.now(), runtime.usage().cpu);
+        let (start, before) = (runtime.now(), runtime.usage());
         host.watchdog.expect_progress_by(is_awaited.then_some(start + sleep));
         runtime.sleep(sleep).await;
-        let now = runtime.now();
-        let (late, worked) = (now - (start + sleep), runtime.usage().cpu - cpu);
+        let (now, after) = (runtime.now(), runtime.usage());
+        let (late, worked) = (now - (start + sleep), after.cpu - before.cpu);
         delays.add(late, now);
         // A node that is late because it works is saturated, and its role would be as heavy anywhere.
-        sleeps.add(INTERVAL.mul_f64(fraction), late.saturating_sub(worked));
+        // The work of its other threads is no such excuse.
+        sleeps.add(
+            INTERVAL.mul_f64(fraction),
+            late.saturating_sub(after.thread_cpu - before.thread_cpu),
+        );
         let has_role =
             host.cluster_state().is_some_and(|it| it.pipeline().any(|it| *it == host.info.process));
         is_awaited = has_role || host.controller.read(|it| it.as_ref() == Some(host.address()));

@@ -202,11 +202,12 @@ impl Environment for Real {
     }
 
     fn usage(&self) -> Usage {
-        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        let clocks = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime];
+        let [cpu, thread_cpu] = clocks.map(|it| clock_gettime(it).try_into().unwrap_or_default());
         let metrics = self.tokio.metrics();
         let workers = 0..metrics.num_workers();
         let busy: Duration = workers.map(|w| metrics.worker_total_busy_duration(w)).sum();
-        Usage { cpu, busy: busy / metrics.num_workers() as u32 }
+        Usage { cpu, thread_cpu, busy: busy / metrics.num_workers() as u32 }
     }
 }
 
@@ -220,4 +221,20 @@ pub fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_work_of_other_threads_is_not_counted_as_this_ones() {
+        let tokio = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (runtime, work) = (tokio.block_on(async { runtime(None) }), Duration::from_millis(200));
+        let before = runtime.usage();
+        std::thread::scope(|scope| _ = scope.spawn(|| while runtime.usage().thread_cpu < work {}));
+        let after = runtime.usage();
+        assert!(after.cpu - before.cpu >= work);
+        assert!(after.thread_cpu - before.thread_cpu < work);
+    }
 }

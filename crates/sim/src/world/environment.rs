@@ -92,6 +92,6 @@ impl Environment for Simulated {
     fn usage(&self) -> Usage {
         let guess = || POLL_COST.mul_f64(self.process.polls() as f64);
         let busy = self.process.cpu_usage().map_or_else(guess, |cpu_usage| cpu_usage.busy);
-        Usage { cpu: busy, busy }
+        Usage { cpu: busy, thread_cpu: busy, busy }
     }
 }
