@@ -127,7 +127,9 @@ pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
+/// Or the container's.
 pub fn machine_memory_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
-    machine.totalram * u64::from(machine.mem_unit)
+    let bytes = machine.totalram * u64::from(machine.mem_unit);
+    ledgerline_runtime::real::memory_limit_bytes().map_or(bytes, |limit| limit.min(bytes))
 }

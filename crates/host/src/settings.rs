@@ -29,6 +29,8 @@ pub struct Settings {
     pub serves_only_tenants: bool,
     /// See [`NodeReport::unnamed_host`](ledgerline_protocol::status::NodeReport::unnamed_host).
     pub unnamed_host: Option<u64>,
+    /// Only to be reported.
+    pub lacks_io_uring: bool,
     /// How much history resolvers and storage keep.
     pub window_versions: u64,
     /// How much history logs keep even when storage has no more need of it, so that clients can
@@ -105,6 +107,7 @@ impl Default for Settings {
         Self {
             memory_bytes: 2 << 30,
             unnamed_host: None,
+            lacks_io_uring: false,
             cache_bytes_max: u64::MAX,
             deferred_key_bytes_max: 1 << 20,
             client_connections_max: usize::MAX,

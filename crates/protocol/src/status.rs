@@ -66,6 +66,9 @@ pub struct NodeReport {
     pub busy: f32,
     /// `None` if that is not known, and the node is then taken to have a core of its own.
     pub cores: Option<Cores>,
+    pub cpu_quota: Option<CpuQuota>,
+    /// It has to read values on threads.
+    pub lacks_io_uring: bool,
     pub stalls: Stalls,
     pub links: Links,
     /// Some of its misdials of the last few seconds.
@@ -171,6 +174,14 @@ pub struct Cores {
     /// The same for nodes that have the same cores, whatever machines they name.
     pub id: u64,
     pub count: u32,
+}
+
+/// The limit that a node's control group puts on its processor time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CpuQuota {
+    pub cores: f32,
+    /// The share of the last few seconds' periods in which the group used it up, and was stopped.
+    pub throttled: f32,
 }
 
 /// How much a node's event loop is kept from running.

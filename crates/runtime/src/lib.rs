@@ -27,7 +27,7 @@ use futures::future::BoxFuture;
 pub use io_buffer::IoBuffer;
 use ledgerline_protocol::{
     Address, ProtocolRange,
-    status::{Cores, Packets},
+    status::{Cores, CpuQuota, Packets},
 };
 pub use network::{Accepted, ClientId, Handshake, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
@@ -111,6 +111,9 @@ pub trait Environment: Send + Sync + 'static {
     }
     /// `None` where that cannot be known.
     fn cores(&self) -> Option<Cores> {
+        None
+    }
+    fn cpu_quota(&self) -> Option<CpuQuota> {
         None
     }
     /// The simulator has its processes stand for different releases.
@@ -239,6 +242,10 @@ impl Runtime {
 
     pub fn cores(&self) -> Option<Cores> {
         self.0.cores()
+    }
+
+    pub fn cpu_quota(&self) -> Option<CpuQuota> {
+        self.0.cpu_quota()
     }
 
     /// The protocol versions that this process speaks.

@@ -31,6 +31,7 @@ pub(crate) use ledgerline_runtime::IoBuffer as Buffer;
 use parking_lot::RwLock;
 pub use read::Reads;
 pub use reader::Reader;
+pub use ring::is_io_uring_allowed;
 use twox_hash::XxHash3_64;
 
 use crate::files::{Access, BLOCK_BYTES, File, Folder};

@@ -21,6 +21,11 @@ thread_local! {
     static BLOCKING: RefCell<Option<Ring<()>>> = RefCell::new(Ring::for_blocking());
 }
 
+/// Where it is not, threads read the values, for two to five times the processor time.
+pub fn is_io_uring_allowed() -> bool {
+    Ring::<()>::for_event_loop(1).is_some()
+}
+
 /// Each wave has a `T`, which says whose it is.
 pub(super) struct Ring<T> {
     ring: IoUring,

@@ -3,6 +3,7 @@
 
 mod alarm;
 mod block_cache;
+mod container;
 mod folder;
 mod handshake_turns;
 mod huge_pages;
@@ -25,13 +26,14 @@ use std::{
 };
 
 pub use block_cache::BlockCache;
+pub use container::memory_limit_bytes;
 pub use folder::Folder;
 use futures::{TryFutureExt, future::BoxFuture};
 pub(crate) use huge_pages::new_huge_page;
 pub use huge_pages::use_huge_pages;
 use ledgerline_protocol::{
     Address,
-    status::{Cores, Packets},
+    status::{Cores, CpuQuota, Packets},
 };
 pub use listener::TcpListener;
 use rand::{TryRngCore, rngs::OsRng};
@@ -45,7 +47,10 @@ pub use tls::{
 };
 use tokio::runtime::Handle;
 
-use self::{alarm::Alarms, names::NAMES, packets::Dialled, socket_threads::SocketThreads};
+use self::{
+    alarm::Alarms, container::QuotaMeter, names::NAMES, packets::Dialled,
+    socket_threads::SocketThreads,
+};
 use crate::{Environment, Handshake, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -71,6 +76,7 @@ struct Real {
     alarms: Alarms,
     dialled: Dialled,
     cores: OnceLock<Option<Cores>>,
+    quota: QuotaMeter,
 }
 
 impl Real {
@@ -83,6 +89,7 @@ impl Real {
             alarms: Alarms::default(),
             dialled: Dialled::default(),
             cores: OnceLock::new(),
+            quota: QuotaMeter::default(),
         }
     }
 }
@@ -199,6 +206,10 @@ impl Environment for Real {
             let id = cores.fold(kernel_id()?, |id, core| id.wrapping_mul(1031) ^ core as u64);
             Some(Cores { id, count: allowed.count() })
         })
+    }
+
+    fn cpu_quota(&self) -> Option<CpuQuota> {
+        self.quota.read()
     }
 
     fn usage(&self) -> Usage {

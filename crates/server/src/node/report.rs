@@ -28,6 +28,8 @@ impl Node {
             cpu: self.host.runtime.usage().cpu,
             busy: self.load.borrow_mut().busy_share(&self.host.runtime).max(network_load),
             cores: self.host.runtime.cores(),
+            cpu_quota: self.host.runtime.cpu_quota(),
+            lacks_io_uring: self.host.settings.lacks_io_uring,
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             misdials: self.host.rpc.misdials().into_iter().take(MISDIALS_MAX).collect(),

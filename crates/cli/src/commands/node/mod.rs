@@ -42,6 +42,7 @@ use crate::{authority, heap, object_stores::RealStores, resources, units};
 /// hand-over sooner.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const SEEDS_TIMEOUT: Duration = Duration::from_millis(300);
+const MEMORY_USUAL: ByteSize = ByteSize::gib(2);
 /// The roles cannot work with less, even if the budget need not be kept.
 const MEMORY_MIN_WITH_OVERRUN: ByteSize = ByteSize::mib(32);
 /// The least `--shard-size`, which is the least that the simulator tries.
@@ -75,10 +76,10 @@ pub struct Node {
     /// What this node's hardware is good for
     #[arg(long, env = "LEDGERLINE_CLASS", value_enum, default_value_t = Class::Any)]
     class: Class,
-    /// The node's memory budget
-    #[arg(long, env = "LEDGERLINE_MEMORY", value_name = "SIZE", default_value = "2GiB")]
+    /// The node's memory budget [default: 2GiB, or three quarters of its container's limit if that is less]
+    #[arg(long, env = "LEDGERLINE_MEMORY", value_name = "SIZE")]
     #[arg(value_parser = units::size)]
-    memory: ByteSize,
+    memory: Option<ByteSize>,
     /// The most cores to use for the node's roles and sockets [default: all that the process may use]
     #[arg(long, env = "LEDGERLINE_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -181,7 +182,8 @@ impl Node {
 
         let (cluster, tls) = self.cluster.load()?;
         tls.iter().try_for_each(check_certificate)?;
-        let mut settings = self.settings()?;
+        let memory = self.memory.unwrap_or_else(|| default_memory(real::memory_limit_bytes()));
+        let mut settings = self.settings(memory)?;
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir, "--data-dir").await?;
         let log_disk = self.lock_log_folder().await?;
@@ -195,7 +197,7 @@ impl Node {
             check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
         }
         resources::keep_to_tls(&self.data_dir, tls.is_some())?;
-        tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
+        tokio::spawn(heap::follow_load(runtime.clone(), memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
@@ -215,7 +217,7 @@ impl Node {
             stores: Rc::new(stores),
             object_stores: Arc::new(RealStores::HASTY),
         };
-        tokio::spawn(warn_once_started(handle.clone(), tls.is_some()));
+        tokio::spawn(warn_once_started(handle.clone(), tls.is_some(), memory));
         if let Some(address) = self.metrics {
             // The console must work when this node is the only one that is left.
             let mut cluster = cluster.clone();
@@ -255,8 +257,8 @@ impl Node {
         Ok(Some(Arc::new(resources::lock_folder(log_dir, "--log-dir").await?)))
     }
 
-    fn settings(&self) -> Result<Settings> {
-        let (memory, tuning, usual) = (self.memory, &self.tuning, Settings::default());
+    fn settings(&self, memory: ByteSize) -> Result<Settings> {
+        let (tuning, usual) = (&self.tuning, Settings::default());
         let least = match self.overrun_memory {
             true => MEMORY_MIN_WITH_OVERRUN,
             false => ByteSize(heap::BUDGET_BYTES_MIN),
@@ -276,6 +278,7 @@ impl Node {
             disk_reserve_bytes: tuning
                 .disk_reserve
                 .map_or(usual.disk_reserve_bytes, |s| s.as_u64()),
+            lacks_io_uring: !ledgerline_engine::values::is_io_uring_allowed(),
             serves_only_tenants: self.tenants_only,
             client_connections_max: resources::client_connections_max()?,
             ..usual
@@ -343,12 +346,24 @@ async fn check_seeds(rpc: &Rpc, cluster: &ClusterFile) -> Result<()> {
 }
 
 /// A node that cannot start says only why.
-async fn warn_once_started(handle: NodeHandle, has_tls: bool) {
+async fn warn_once_started(handle: NodeHandle, has_tls: bool, memory: ByteSize) {
     handle.observe().await;
     if !has_tls {
         tracing::warn!("running without TLS: whoever reaches this node's port can do anything");
     }
     resources::warn_if_open_files_are_few();
+    if let Some(limit) = real::memory_limit_bytes().map(ByteSize).filter(|limit| *limit <= memory) {
+        tracing::warn!(
+            "the budget of {memory} leaves no room within the container's {limit}, so the kernel may \
+             kill this node: lower --memory, or raise the limit"
+        );
+    }
+}
+
+/// A container's limit also counts sockets' buffers, and what else is outside the budget.
+fn default_memory(limit_bytes: Option<u64>) -> ByteSize {
+    let room = limit_bytes.map_or(u64::MAX, |limit| limit / 4 * 3);
+    ByteSize(room.clamp(heap::BUDGET_BYTES_MIN, MEMORY_USUAL.as_u64()))
 }
 
 /// SIGTERM starts a hand-over. Any other way of ending is a crash, which is just as safe.
@@ -389,4 +404,15 @@ fn restart() -> ! {
 fn exit(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(code) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_budget_fits_its_container() {
+        let budget = |limit_mib: Option<u64>| default_memory(limit_mib.map(|it| it << 20)).0 >> 20;
+        assert_eq!([None, Some(8192), Some(1024), Some(100)].map(budget), [2048, 2048, 768, 128]);
+    }
 }

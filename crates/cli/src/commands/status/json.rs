@@ -97,6 +97,8 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "roles": node.roles,
         "cpu_seconds": report.cpu.as_secs_f64(),
         "busy": report.busy,
+        "cpu_quota": report.cpu_quota,
+        "lacks_io_uring": report.lacks_io_uring,
         "recurring_stall_seconds": report.stalls.recurring.as_secs_f64(),
         "disk_free_bytes": report.disk_free_bytes,
         "disk_error": report.disk_error,

@@ -1,5 +1,6 @@
 //! `ledgerline status`, for people and for programs.
 
+mod confinement;
 pub mod json;
 pub mod keepers;
 mod misdials;

@@ -81,6 +81,7 @@ impl Report<'_> {
         }
         let mut facts = vec![("Load", self.load()), ("Limited by", self.limit())];
         facts.extend(self.debt().map(|debt| ("Debt", debt)));
+        facts.extend(super::confinement::describe(self.0).map(|line| ("Confined", line)));
         facts.extend(super::zones::describe(self.0).map(|zones| ("Zones", zones)));
         facts.extend(self.hot_ranges().into_iter().map(|(range, rate)| {
             ("Hot", format!("{}: {rate} conflicts/s", describe_range(range)))
