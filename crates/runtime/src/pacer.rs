@@ -28,6 +28,11 @@ impl Pacer {
         self.interval = interval;
     }
 
+    /// When the next round may begin.
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
     /// Waits until the next round may begin.
     pub async fn wait(&mut self) {
         self.wait_unless(std::future::pending()).await;

@@ -5,7 +5,7 @@
 //! it in the logs (the server's `proxy/src/resolve.rs`). Neither a timeout nor a refusal of the
 //! connection ever decides an outcome.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, channel::oneshot, future::pending};
 use ledgerline_protocol::{
@@ -16,7 +16,8 @@ use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{Runtime, Signal, probe, race};
 
 use super::{
-    pipeline::{Pipeline, overloaded},
+    departures::{Departures, Sent},
+    pipeline::{Pipeline, Proxies, overloaded},
     server::InFlight,
 };
 use crate::{Error, backoff::Backoff, error::Rejection};
@@ -29,12 +30,15 @@ const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
 const SMALL_BYTES_MAX: usize = 512 << 10;
 /// A larger commit could fill the queue of a narrow link, through which the proxy's heartbeats pass too.
 const UNPACED_BYTES_MAX: usize = 1 << 20;
+/// A larger commit fills its own packets, and would delay the round's request behind it.
+const HELD_BYTES_MAX: usize = 32 << 10;
 const LARGE_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 type Outcome = Result<Versionstamp, Rejection>;
 
 pub(crate) struct Commits {
     pipeline: Pipeline,
+    departures: Departures,
     pub client: u64,
     /// The attempts in doubt that no proxy has been asked about yet.
     unasked: Signal<Vec<CommitInDoubt>>,
@@ -46,9 +50,9 @@ struct CommitInDoubt {
 }
 
 impl Commits {
-    pub(super) fn new(pipeline: Pipeline) -> Self {
+    pub(super) fn new(pipeline: Pipeline, departures: Departures) -> Self {
         let client = pipeline.runtime().random();
-        Self { pipeline, client, unasked: Signal::default() }
+        Self { pipeline, departures, client, unasked: Signal::default() }
     }
 
     fn runtime(&self) -> &Runtime {
@@ -61,17 +65,13 @@ impl Commits {
         let proxies = self.pipeline.proxies().await?;
         let attempt = self.runtime().random();
         let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
-        let now = self.runtime().now();
-        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit(now));
+        let attempt = (commit.id, commit.read_version);
         let parts = [commit.mutations.packed(), commit.reads.packed(), commit.writes.packed()];
         let bytes = parts.iter().map(|part| part.len()).sum::<usize>();
         let is_large = bytes > SMALL_BYTES_MAX;
-        let reply = match bytes > UNPACED_BYTES_MAX {
-            true => proxy.peer.paced_call(&commit),
-            false => proxy.peer.call(&commit),
-        };
+        let (proxy, reply) = self.send(commit, bytes, &proxies).await?;
+        let (proxy, now) = (&proxy, self.runtime().now());
         let mut answer = pin!(definite_outcome(reply));
-        drop(commit);
         // A proxy with many requests in flight is asked for fewer read versions, and commits follow those.
         let _in_flight = InFlight::begin(proxy, now);
 
@@ -118,6 +118,29 @@ impl Commits {
             }
         }
         outcome
+    }
+
+    async fn send(
+        &self,
+        mut commit: Commit,
+        bytes: usize,
+        proxies: &Arc<Proxies>,
+    ) -> Result<Sent, Error> {
+        let now = self.runtime().now();
+        // Others wait for the holder of a turn.
+        if proxies.are_many() && bytes <= HELD_BYTES_MAX && !commit.holds_turn {
+            match self.departures.hold(commit, proxies, now) {
+                // Only a panic drops it, perhaps while it is being sent.
+                Ok(sent) => return sent.await.map_err(|_| Error::CommitTimedOut),
+                Err(unheld) => commit = unheld,
+            }
+        }
+        let proxy = proxies.for_commit(now);
+        let reply = match bytes > UNPACED_BYTES_MAX {
+            true => proxy.peer.paced_call(&commit),
+            false => proxy.peer.call(&commit),
+        };
+        Ok((proxy.clone(), reply))
     }
 
     async fn resolve(&self, attempt: (CommitId, Version)) -> Outcome {

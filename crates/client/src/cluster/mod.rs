@@ -13,6 +13,7 @@
 //! | `other_site` | what is known of the other site, if there is one |
 //! | `locations` | the cache of the shard map |
 //! | `read_queue` | the reads that are ready to be sent, each a `request` with its `reply` |
+//! | `departures` | the commits that wait for the next round of read versions |
 //! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
 //! | `commits` | the commits in doubt |
 //! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
@@ -22,6 +23,7 @@
 mod any_node;
 mod commits;
 mod confirmations;
+mod departures;
 mod dispatch;
 mod early_reads;
 mod hedge;
@@ -87,8 +89,8 @@ impl Cluster {
         stays: bool,
     ) -> Self {
         let pipeline = Pipeline::new(rpc.clone());
-        let commits = Commits::new(pipeline.clone());
         let read_versions = Arc::new(ReadVersions::new(pipeline.clone(), seeds.is_empty()));
+        let commits = Commits::new(pipeline.clone(), read_versions.departures.clone());
         let locations = Arc::new(Locations::new(rpc.clone()));
         let storage = Storage::new(pipeline.clone(), read_versions.clone(), locations.clone());
         let shard_map = ShardMap::new(read_versions.clone(), locations.clone(), storage.clone());

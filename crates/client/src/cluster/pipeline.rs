@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     messages::{Call, proxy::Refusal},
 };
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Instant, Runtime, Signal, probe, race};
+use ledgerline_runtime::{Instant, Runtime, Signal, probe, provoke, race};
 
 use super::{
     confirmations::Confirmations,
@@ -33,6 +33,9 @@ const RETRY: Backoff = Backoff::from_millis(10, 200);
 const RETRY_ALL_MAX: Duration = Duration::from_secs(2);
 /// With so many requests at one proxy, commits go to another that has under half as many.
 const SPILL_OVER_FROM: u32 = 64;
+/// With so many proxies, their own rounds are at least as far apart as a client's ever are. So a commit loses
+/// little by waiting for the client's.
+const MANY_PROXIES: usize = 5;
 const FINAL_WAIT: Duration = Duration::from_secs(2);
 /// How long a request waits for an older refusal to be repeated or lifted. Nodes are dialled several times in it.
 const REFUSAL_DOUBTED_FOR: Duration = Duration::from_secs(1);
@@ -77,6 +80,7 @@ struct Routes {
     source: (Vec<Process>, Vec<ResolverPartition>),
     dismissed: Vec<Process>,
     proxies: Vec<Arc<Server>>,
+    are_proxies_many: bool,
     /// Other nodes, which pass requests on.
     relays: Vec<Arc<Server>>,
     /// The resolvers, each with its first key. A client asks them only for turns.
@@ -140,6 +144,17 @@ impl Proxies {
         idlest.filter(|it| 2 * it.requests_in_flight() < queued).unwrap_or(last)
     }
 
+    pub fn are_many(&self) -> bool {
+        self.routes.are_proxies_many
+    }
+
+    /// The proxy that a round of read versions would ask now, unless it is too doubtful for commits.
+    pub fn for_round(&self, now: Instant) -> Option<&Arc<Server>> {
+        let ranked = self.servers.iter().map(|it| (it.rank(now), it));
+        let (rank, best) = ranked.min_by_key(|&(rank, _)| rank)?;
+        (!rank.is_suspect && best.seems_well(now)).then_some(best)
+    }
+
     /// Every server whose link is watched.
     pub fn watched(&self) -> impl Iterator<Item = &Arc<Server>> {
         let Routes { proxies, relays, resolvers, .. } = &*self.routes;
@@ -181,6 +196,8 @@ impl Pipeline {
             source,
             dismissed: generation.dismissed.clone(),
             proxies: self.servers_at(proxies()),
+            are_proxies_many: generation.proxies.len() >= MANY_PROXIES
+                || provoke("client: took a few proxies for many"),
             relays: self.servers_at(relays),
             resolvers: (generation.resolvers.iter())
                 .map(|it| (it.begin.clone(), Server::new(self.rpc.peer(&it.process.address))))

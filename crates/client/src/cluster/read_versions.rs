@@ -32,6 +32,7 @@ use ledgerline_runtime::{Instant, Pacer, Runtime, Signal, probe, race};
 use parking_lot::Mutex;
 
 use super::{
+    departures::Departures,
     early_reads::EarlyReads,
     pipeline::Pipeline,
     read_queue::{Answer, Outcome, ReadQueue},
@@ -119,6 +120,8 @@ pub(crate) struct ReadVersions {
     waiting: [Signal<Waiting>; 3],
     /// Where the reads of a round go once it has its version.
     read_queue: ReadQueue,
+    /// With the rounds of normal priority.
+    pub(super) departures: Departures,
     early_reads: Mutex<EarlyReads>,
     load_percent: AtomicU8,
     long_rounds_until: Mutex<Instant>,
@@ -134,6 +137,7 @@ impl ReadVersions {
             is_upkeep,
             waiting,
             read_queue: ReadQueue::default(),
+            departures: Departures::default(),
             early_reads,
             load_percent: 0.into(),
             long_rounds_until: Mutex::default(),
@@ -187,15 +191,22 @@ impl ReadVersions {
         let mut in_flight = FuturesUnordered::new();
         let mut pacer = Pacer::new(self.runtime(), ROUND_INTERVAL);
         let mut was_alone = false;
+        let departures =
+            if priority == Priority::Normal { &self.departures } else { &Departures::default() };
         loop {
             pacer.set_interval(self.interval(priority, in_flight.len()));
+            departures.expect_round(pacer.due());
             let due = async {
-                waiting.wait_until(|waiting| !waiting.is_empty()).await;
+                race(waiting.wait_until(|it| !it.is_empty()), departures.any_held()).await;
                 // Not woken by each arrival: whoever overfills the round waits out one interval.
                 if !was_alone && !waiting.read(Waiting::is_overfull) {
                     pacer.wait().await;
                 }
-                self.hold_back(priority).await;
+                let has_readers = !waiting.read(Waiting::is_empty);
+                departures.send(has_readers, self.runtime().now());
+                if has_readers {
+                    self.hold_back(priority).await;
+                }
             };
             beside(&mut in_flight, due).await;
             let rounds = waiting.update(Waiting::next_rounds);
