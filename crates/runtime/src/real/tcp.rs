@@ -16,6 +16,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use ledgerline_protocol::Address;
+use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -35,6 +36,9 @@ const OPENING_TLS: [u8; 8] = *b"ledger:t";
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 /// For one address, they begin after 0, 100 and 300 ms.
 const TRIES_MAX: u32 = 3;
+/// Linux would take 4 MB of requests beyond what is on its way. Callers cannot see that queue, so they would add
+/// to it, and a seal or a probe would wait behind it. This is 4 ms at 1 Gbit/s. Less costs more system calls.
+const UNSENT_BYTES_MAX: u32 = 512 << 10;
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
@@ -104,6 +108,8 @@ pub(super) async fn dial(address: &Address) -> io::Result<Established> {
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
+    // Some sandboxes lack the option, and work without it.
+    _ = SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
     Ok(Established { stream, has_moved: Box::pin(look_up.has_left(dialled)) })
 }
 
@@ -197,6 +203,22 @@ mod tests {
             }
             let connected = connect_to_any(addresses.into(), TcpStream::connect);
             timeout(Duration::from_secs(60), connected).await.unwrap().unwrap();
+        });
+    }
+
+    #[test]
+    fn the_kernel_takes_little_that_a_peer_does_not_read() {
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        tokio.block_on(async {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_recv_buffer_size(64 << 10).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let deaf = socket.listen(1).unwrap();
+            let address = Address::new(deaf.local_addr().unwrap().to_string());
+            let stream = dial(&address).await.unwrap().stream;
+            let (socket, block) = (SockRef::from(&stream), [0; 16 << 10]);
+            let taken: usize = std::iter::from_fn(|| socket.send(&block).ok()).sum();
+            assert!((1..1 << 20).contains(&taken), "it took {taken} bytes");
         });
     }
 
