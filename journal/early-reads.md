@@ -59,7 +59,7 @@ A hot key gains nothing: its commits read at a turn's version, and not early.
 
 - Early reads reach storage before admission. So a request that is held for 10 ms gets no proof, and a client stops while over a fifth fail, after losing about 1,000 reads. Random runs never use that credit up, so only a unit test covers it.
 - A request has at most 128 probes and 16 kB. A probe gets 512 comparisons, and all probes about a quarter of a resolver's time, the smallest requests first. No test floods these.
-- A read version waits at most 4 ms for its proofs, so a frozen resolver stops no reader.
+- A read version waits at most 4 ms for its proofs, so a frozen resolver stops no reader. It then spoils [only the early reads of its own keys](departures.md).
 - The proxy finds mutations without a conflict range in one pass, by matching both lists in order. A commit with over 256 writes has sorted them, and so may count as writing one wide span. That refutes early reads needlessly, and makes no conflict.
 
 ## How it is checked
