@@ -8,4 +8,4 @@
 
 **Fix.** The import also notes the leap's end as the present (`client/src/leaps.rs`), so no distributor sees a step there.
 
-**Test.** `a_leap_that_was_noted_ahead_is_not_there_for_the_last_release_to_note_again` checks the stored record. It runs no code of that release.
+**Test.** `a_leap_that_was_noted_ahead_is_not_there_to_be_noted_again` checks the stored record. It runs no code of that release.

@@ -205,9 +205,8 @@ fn a_read_within_the_window_gets_through_beside_repeated_imports() {
     });
 }
 
-/// A node of protocol 11 takes off all that lies beyond the noted present, whatever was noted ahead.
 #[test]
-fn a_leap_that_was_noted_ahead_is_not_there_for_the_last_release_to_note_again() {
+fn a_leap_that_was_noted_ahead_is_not_there_to_be_noted_again() {
     stage(scenario(), async |_, story| {
         let system = story.operator.database.with_options(Options::system());
         for _ in 0..3 {
