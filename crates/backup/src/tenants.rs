@@ -83,11 +83,6 @@ impl Stored for TenantTable {
         })
     }
 
-    fn encode_earlier(&self) -> Option<Vec<u8>> {
-        (self.revoked.is_empty() && self.starts.is_empty() && !self.is_suspended)
-            .then(|| codec::encode(&(1_u8, self.to_layout().0)))
-    }
-
     fn decode_earlier(
         version: u8,
         layout: &[u8],

@@ -57,7 +57,6 @@ impl Leaps {
             let mut leaps = Self::read(&tx).await?;
             if (1..=NOTED_AHEAD_MAX).contains(&version.since(leaps.noted)) {
                 leaps.skip(leaps.noted, version);
-                // A node of protocol 11 would otherwise see the leap, and take it off a second time.
                 leaps.noted = version;
                 leaps.write(&tx);
             }

@@ -41,7 +41,7 @@ impl RestoreNotice {
     }
 
     /// Says that the source of an import or a restore had left `range` half written, up to its version `through`. It is
-    /// written just before the last notice. To protocol 11 it only repeats that the work is under way.
+    /// written just before the last notice.
     pub fn half_written_at_source(range: KeyRange, through: Version) -> Self {
         Self { range, version: through, is_finished: false, is_foreign: false }
     }
@@ -56,7 +56,7 @@ impl RestoreNotice {
         Known { notices: notices.to_vec(), ..Known::default() }.half_written(&KeyRange::USER, at)
     }
 
-    /// Its range is empty, so that it means nothing to protocol 11, and the range's bounds hold the gap's end.
+    /// Its range is empty, so that it touches no keys, and the range's bounds hold the gap's end.
     pub fn of_gap(Gap { kept, resumed }: Gap) -> Self {
         let bound = [GAP_PREFIX, &resumed.0.to_be_bytes()].concat();
         Self { version: kept, ..Self::abandoned(KeyRange::new(bound.clone(), bound)) }

@@ -140,7 +140,7 @@ impl Transaction {
             )));
         }
         let mut old = starts.remove(name).unwrap_or_default();
-        // Protocol 11 changes a record without its starts. A right that has none covers all versions.
+        // Protocol 11 stored records without their starts. A right that has none covers all versions.
         let previous = record.as_ref().and_then(|it| stored::decode::<Tenant>(it).ok());
         let held = || previous.iter().flat_map(Tenant::prefixes);
         old.retain(|started, _| held().any(|prefix| started.starts_with(prefix)));

@@ -489,8 +489,8 @@ impl Session {
         self.pacing.lock().set_suspended(false);
     }
 
-    /// Refuses the whole connection. A client of protocol 9 would take that for the answer to the
-    /// requests that are being handled, so beside those it just hangs up, and explains the next time.
+    /// Refuses the whole connection. Requests that are being handled could still be answered while the
+    /// refusal lingers, so beside those it just hangs up, and explains the next time.
     async fn refuse(&self, runtime: &Runtime, reason: String) -> io::Error {
         if self.open_requests.load(Relaxed) == 0 {
             self.outbox.push(Header::new(Kind::Refuse, 0), &reason);

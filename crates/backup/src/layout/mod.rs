@@ -120,15 +120,6 @@ impl Stored for Manifest {
         Some(Self { tenants, locked, half_written, ..files.load()? })
     }
 
-    fn encode_earlier(&self) -> Option<Vec<u8>> {
-        self.half_written.is_empty().then(|| {
-            match self.tenants.is_none() && self.locked.is_empty() {
-                true => codec::encode(&(2u8, ManifestLayout::from(self))),
-                false => codec::encode(&(3u8, self.to_layout().0)),
-            }
-        })
-    }
-
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
         if let 2 | 3 = version {
             let manifest = match version {

@@ -102,8 +102,6 @@ pub async fn restore(
     let (version, had_finished) = (goal.version, matches!(resumed, Some((_, Phase::Finished))));
     // A version's time is only for the reader, so nothing fails for want of it.
     let time = catalog.time_of(version).await.unwrap_or_default();
-    // A driver of protocol 11 leaves this to the command.
-    goal.restore_tenants(catalog, database).await?;
     mark_reported(database, id).await?;
     Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished, finished })
 }

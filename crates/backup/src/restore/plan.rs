@@ -158,7 +158,7 @@ async fn find_files(
                         return Err(not_restorable());
                     }
                     for (range, through) in catalog.manifest.pieces_at(&range, goal.version) {
-                        // A standby whose sequencer is of protocol 11 lets a snapshot read keys that are being imported.
+                        // A standby of protocol 11 let its backup read keys that were being imported.
                         if file.version > through {
                             return Err(Error::CannotRestore(format!(
                                 "{range} was half imported at that version: choose {through}, or one after the import"

@@ -147,7 +147,7 @@ fn judge<'a>(
     }
     match listening {
         Some(sign) => Liveness::Listening(sign),
-        // A witness of protocol 11 calls a port closed after any reset.
+        // This verdict lets a command drop data, so a closed port counts only if this process has found one too.
         None if closed > silent && !is_hearsay => Liveness::Stopped,
         None => Liveness::Silent(format!(
             "{address} is silent, refuses connections as a firewall can too, or leads to another node"

@@ -65,7 +65,7 @@ pub struct World {
     pub mishaps: VecDeque<Mishap>,
     pub logs_are_trimmed: bool,
     pub is_beyond_memory: bool,
-    /// New connections end with a refusal of them, as a node of protocol 9 sends beside open requests.
+    /// New connections end with a refusal of them, although requests are open.
     pub ends_with_a_refusal: bool,
     /// The tag of every request so far, and the node that got it.
     pub requests: Vec<(u8, usize)>,

@@ -268,10 +268,6 @@ impl SiteAdmin {
         let (replacing, standby) = (primarys.map(|it| it.attachment), self.remote.clone());
         let pair = SiteChange::Pair { replacing, attachment, standby, witness };
         let of = Site::clone(&*primary.change(pair, CHANGE_TIMEOUT).await?).into();
-        // A controller of protocol 11 does not look for itself.
-        if own.is_none() && !self.is_empty().await? {
-            return refuse(SiteChange::HAS_DATA);
-        }
         let (replacing, primary) = (own.map(|it| it.attachment), primary.remote.clone());
         self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await.map(drop)
     }
