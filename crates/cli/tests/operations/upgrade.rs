@@ -1,6 +1,8 @@
 //! Rolling upgrades: from this build to this tree with `next-release.patch`,
 //! which adds fields to messages and changes the format of the logs' frames.
 
+mod stop_and_restart;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
@@ -118,10 +120,24 @@ impl Application {
         Self(child, progress)
     }
 
+    /// Has it stop. Its audit fails, and its library has said these words.
+    async fn check_fails_with(self, words: &[&str]) {
+        let (Self(mut child, mut progress), mut said) = (self, String::new());
+        interrupt(&child);
+        let listen = async {
+            while let Some(line) = progress.next_line().await.unwrap() {
+                said += &line;
+            }
+            child.wait().await.unwrap()
+        };
+        assert!(!eventually(listen).await.success());
+        assert!(words.iter().all(|word| said.contains(word)), "{words:?}: {said}");
+    }
+
     /// Has it stop and audit its data.
     async fn check_nothing_failed(self) {
         let Self(child, mut progress) = self;
-        kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+        interrupt(&child);
         tokio::spawn(async move { while let Ok(Some(_)) = progress.next_line().await {} });
         let output = eventually(child.wait_with_output()).await.unwrap();
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -132,7 +148,11 @@ impl Application {
     }
 }
 
-fn files_under(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+fn interrupt(child: &Child) {
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+}
+
+pub fn files_under(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let files = paths.flat_map(|path| match path.is_dir() {
         true => files_under(&path),
