@@ -11,6 +11,9 @@ use ledgerline_layers::{
     tuple::Subspace,
 };
 
+/// The prefix of all that the load writes. Each client counts its commits under its own number.
+pub const LOAD: &str = "load/";
+pub const LOAD_CLIENTS: usize = 6;
 const BY_WORD: IndexId = 0;
 const NOTES: u64 = 12;
 /// The largest go to value files.
@@ -79,9 +82,35 @@ pub async fn write(database: &Database, round: usize) {
     records.await.unwrap();
 }
 
+/// What the `number`th commit of one of the load's clients sets. Those of the first are large enough to go in chunks.
+pub fn load_rows(client: usize, number: u64) -> impl Iterator<Item = (String, String)> {
+    let (rows, repeats) = if client == 0 { (30, 2000) } else { (2, 1) };
+    (0..rows).map(move |row| {
+        let key = format!("{LOAD}{client}/{number:06}/{row:02}");
+        (key.clone(), format!("<{key}>").repeat(repeats))
+    })
+}
+
+/// Commits until the process is killed, and prints `CLIENT NUMBER` for each commit that is acknowledged.
+#[cfg(not(test))]
+async fn load(database: Database, client: usize) {
+    for number in 0.. {
+        let commit = database.run(async |tx| {
+            load_rows(client, number).for_each(|(key, value)| tx.set(key, value));
+            tx.atomic(MutationKind::Add, format!("{LOAD}{client}"), 1u64.to_le_bytes());
+            Ok(())
+        });
+        commit.await.unwrap();
+        println!("{client} {number}");
+    }
+}
+
 /// Every row, one on a line.
 pub async fn list_rows(database: &Database) -> String {
-    let rows = database.run(|tx| tx.get_range(KeyRange::USER)).await.unwrap().rows;
+    lines(database.run(|tx| tx.get_range(KeyRange::USER)).await.unwrap().rows)
+}
+
+pub fn lines(rows: Vec<(Bytes, Bytes)>) -> String {
     let line = |(key, value): (Bytes, Bytes)| {
         format!("{} = {}\n", key.escape_ascii(), value.escape_ascii())
     };
@@ -117,6 +146,12 @@ async fn main() {
         "rows" => print!("{}", list_rows(database).await),
         "records" => print!("{}", list_records(database).await),
         "version" => println!("{}", database.run(|tx| tx.read_version()).await.unwrap().0),
+        "load" => {
+            for client in 0..LOAD_CLIENTS {
+                tokio::spawn(load(Database::open(file).unwrap(), client));
+            }
+            std::future::pending().await
+        }
         round => write(database, round.parse().unwrap()).await,
     }
 }
