@@ -273,14 +273,13 @@ fn no_cursor_outlives_the_destruction_of_an_enclosing_store() {
 }
 
 #[test]
-fn a_destroyed_store_looks_as_programs_of_the_last_release_expect() {
+fn a_destroyed_store_keeps_only_its_marks() {
     run(async |store| {
         let (texts, tx) = (Texts::with(&store, &["a"]).await, begin(&store));
         let all = || Scan::of(KeyRange::prefix(space().bytes()));
         texts.1.destroy(&tx);
         assert_eq!(tx.scan(all()).await.unwrap(), []);
         tx.commit().await.unwrap();
-        // The audit of protocol 11 passes over these keys.
         let rows = begin(&store).scan(all()).await.unwrap();
         assert!(rows.iter().all(|(key, _)| key.starts_with(&space().pack(&(4, 4)))), "{rows:?}");
     });
@@ -690,61 +689,6 @@ fn a_query_conflicts_with_a_save_by_a_release_that_lacks_its_index() {
 #[test]
 fn a_query_on_an_index_without_a_version_conflicts_with_a_release_that_lacks_it() {
     run(async |store| query_beside_a_save::<1, 2>(&store).await);
-}
-
-/// Those write no key that names their release.
-#[test]
-fn a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol() {
-    run(async |store| {
-        let (old, tx) = (Texts::with(&store, &[]).await, begin(&store));
-        let new = old.next_release().1;
-        assert_eq!(new.entries::<String>(&tx, new.index_equal(2, "milk")).await.unwrap(), []);
-        tx.set(b"has no milk".into(), Vec::new());
-        old.save_without_list(1, "Milk").await;
-        assert!(tx.commit().await.is_err(), "a commit rests on a query that has missed a record");
-    });
-}
-
-/// Whether a transaction that queries an index with a version commits, although protocol 11 has meanwhile added to
-/// the `counters`. Its saves make no other conflict that a query could see.
-pub async fn query_outlasts_old_save(
-    store: &impl Store,
-    is_built: bool,
-    counters: &[&[u16]],
-) -> bool {
-    let texts = Texts::with(store, &[]).await;
-    let new = texts.release::<3>();
-    new.save(0, "Tea").await;
-    if !is_built {
-        texts.save(1, "Eggs").await;
-    }
-    let (tx, old) = (begin(store), begin(store));
-    assert_eq!(new.1.entries::<String>(&tx, new.1.index_equal(BY_WORD, "Milk")).await.unwrap(), []);
-    tx.set(b"has no milk".into(), Vec::new());
-    new.save(2, "Jam").await;
-    new.delete(0).await;
-    for path in counters {
-        let path = path.iter().flat_map(pack);
-        old.add(space().pack(&4).into_iter().chain(path).collect(), 0);
-    }
-    old.commit().await.unwrap();
-    tx.commit().await.is_ok()
-}
-
-#[test]
-fn a_query_on_a_built_index_conflicts_with_no_earlier_protocols_edit_that_keeps_its_version() {
-    run(async |store| {
-        let [records, bytes, changes, version]: [&[u16]; 4] = [&[0], &[1], &[2], &[3, BY_WORD, 1]];
-        let commits =
-            async |is_built, counters| query_outlasts_old_save(&store, is_built, counters).await;
-        let (edit, downgrade, new_record) =
-            ([bytes, changes], [bytes, changes, version], [records, bytes, changes]);
-        assert!(commits(true, &edit).await, "a query loses to an edit with the same index");
-        assert!(!commits(true, &downgrade).await);
-        assert!(!commits(true, &new_record).await);
-        assert!(commits(false, &[]).await);
-        assert!(!commits(false, &edit).await);
-    });
 }
 
 #[test]

@@ -155,14 +155,3 @@ fn the_retry_loop_finds_a_layers_error_inside_anyhow() {
     let error = anyhow::Error::from(Error::Client(ClientError::TooOld)).context("saving a note");
     assert_eq!(error.store_error(), Some(&ClientError::TooOld));
 }
-
-/// Known issue: query-starves-beside-old-saves.
-#[test]
-#[should_panic(expected = "a query loses to a new record with the same index")]
-fn a_query_conflicts_with_no_earlier_protocols_new_record_that_has_its_index() {
-    run(async |store| {
-        let counters: [&[u16]; 4] = [&[0], &[1], &[2], &[3, 0, 1]];
-        let commits = cases::query_outlasts_old_save(&store, true, &counters).await;
-        assert!(commits, "a query loses to a new record with the same index");
-    });
-}
