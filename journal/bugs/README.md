@@ -545,7 +545,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-fails-unrelated-long-reads](import-fails-unrelated-long-reads.md) | During an import of any keys, a `ledgerline:long` transaction failed with an error that no loop retries | fixed |
 | [revived-holds-pass-share](revived-holds-pass-share.md) | A tenant took more than its share of holds, by moving those that had been broken | fixed |
 | [upgraded-tenants-feed-shows-import](upgraded-tenants-feed-shows-import.md) | A tenant's feed that had begun at nodes of protocol 11 showed half-imported keys | fixed |
-| [query-starves-beside-old-saves](query-starves-beside-old-saves.md) | Beside saves by the layers of protocol 11, a transaction that queries and writes may never commit | partly fixed |
+| [query-starves-beside-old-saves](query-starves-beside-old-saves.md) | Beside saves by the layers of protocol 11, a transaction that queries and writes may never commit | fixed |
 | [tenants-needless-sync-afresh](tenants-needless-sync-afresh.md) | A tenant's device can get `SyncAfresh` although nothing was destroyed | partly fixed |
 | [dead-import-keeps-dead-holds](dead-import-keeps-dead-holds.md) | While an import is unfinished, a dead reader's hold is not broken, and `exclude` waits | open |
 | [refused-run-leaves-hold](refused-run-leaves-hold.md) | A refused `changes --hold --after` left a hold | fixed |

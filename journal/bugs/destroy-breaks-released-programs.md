@@ -8,6 +8,6 @@
 
 **Fix.** The transaction's own reads pass over that write. The row now lies under `(4, 4)`, which the `audit` of 252a0406 ignores.
 
-**Test.** `a_destroyed_store_looks_as_programs_of_the_last_release_expect`.
+**Test.** `a_destroyed_store_keeps_only_its_marks`.
 
 **Limits.** A `destroy` or a `reindex` by 252a0406 removes the row. Another implementation of the layers' `Transaction`, such as the benchmark's on the C API, cannot hide the write.

@@ -20,4 +20,4 @@ Without a version, it always loses to any other client's save in that store.
 This release adds to it without one, and a query has a read conflict on it. So that `usage` of either release still conflicts with every save, each has a write conflict on the counter of bytes.
 The test is `a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol`, and the mutant `layers-query-misses-old-saves`.
 
-That costs a query one more conflict key. While programs of protocol 11 write a store, a transaction that queries it and writes could lose to each of their saves and deletes, whatever their indexes: [that has been narrowed](query-starves-beside-old-saves.md).
+That costs a query one more conflict key. While programs of protocol 11 write a store, a transaction that queries it and writes could lose to each of their saves and deletes, whatever their indexes: [that has been narrowed](query-starves-beside-old-saves.md). Those conflicts and their test went with [protocol 13](../stop-and-restart.md#protocol-13), which no such program can reach.

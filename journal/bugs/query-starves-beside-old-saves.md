@@ -1,6 +1,6 @@
 # query-starves-beside-old-saves
 
-**As it stands:** partly fixed. While programs with the layers of protocol 11 keep saving in a store, a rebuilt program's transaction that queries it and writes may never commit. Their edits no longer cause that if the index has a version and is built. Their new records and deletes still do.
+**As it stands:** gone, since [protocol 13](../stop-and-restart.md#protocol-13) refuses the clients of those layers. The conflicts and their tests went too. While programs with the layers of protocol 11 kept saving in a store, a rebuilt program's transaction that queried it and wrote might never commit.
 
 **Found by** an independent test of the changes to cursors, feeds and holds, on real processes.
 
@@ -11,7 +11,7 @@
 **Fix.** If all records have the index's version at the read version, then the first save without it either replaces a record, and so takes one from that version's counter, or raises the counter of records. The query conflicts on just those two.
 This release adds to both without a conflict, and its saves conflict with `usage` on the counter of bytes. An index that has no version, or is not built, still goes by the counter of changes.
 
-**What is left.** A new record with the index touches every counter that one without it does, and a conflict cannot ask for a key that was not written. So no set of keys lets the first pass and stops the second, and a wrong answer is worse than a retry.
+**What was left.** A new record with the index touches every counter that one without it does, and a conflict cannot ask for a key that was not written. So no set of keys lets the first pass and stops the second, and a wrong answer is worse than a retry.
 Rebuild the programs that write a store before those that query it in transactions that write.
 
 **Tests.** `a_query_on_a_built_index_conflicts_with_no_earlier_protocols_edit_that_keeps_its_version`, and the mutant `layers-query-misses-old-saves`. `a_query_conflicts_with_no_earlier_protocols_new_record_that_has_its_index` is expected to fail.

@@ -17,8 +17,8 @@ use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    CHANGE_COUNT, CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS,
-    RECORD_COUNT, RECORDS, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
+    CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS, RECORD_COUNT,
+    RECORDS, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
     entries::{Entry, id_in},
     index_checks::{Check, Subject},
     stragglers::STRAGGLERS_MAX,
@@ -128,20 +128,6 @@ impl<R> RecordStore<R> {
         tx.add_read_conflict_range(KeyRange::new(alike.end, all.end));
     }
 
-    /// Saves of protocol 11 have no writer's key, but each adds to the counter of changes. If every record has the
-    /// version `built`, the first save without it either adds a record or takes one from that version's counter.
-    fn conflict_with_old_writers(
-        &self,
-        tx: &impl Transaction,
-        built: Option<(IndexId, IndexVersion)>,
-    ) {
-        let counters = match built {
-            Some(built) => vec![self.key(&RECORD_COUNT), self.version_counter(built)],
-            None => vec![self.key(&CHANGE_COUNT)],
-        };
-        counters.iter().for_each(|counter| tx.add_read_conflict_key(counter));
-    }
-
     /// Returns the records for which the caller must correct the index's rows.
     /// It conflicts with no writer that is known to have the same index. Without a version, that is only this client.
     pub(super) async fn check_built(
@@ -151,7 +137,6 @@ impl<R> RecordStore<R> {
     ) -> Result<Vec<Slot<R>>> {
         let Some(version) = self.schema.version_of(index) else {
             self.conflict_with_writers_unlike(tx, &self.own_writer_key(tx));
-            self.conflict_with_old_writers(tx, None);
             return Box::pin(self.compare(tx, index, None, self.counters(tx)))
                 .await
                 .map(|()| Vec::new());
@@ -161,9 +146,7 @@ impl<R> RecordStore<R> {
         self.conflict_with_writers_unlike(tx, &self.writers_prefix(&versions));
         let counters = self.counters(tx).await?;
         let built = decode_counter(counters.rows.get(&self.version_counter((index, version))[..]))?;
-        let is_built = built == counters.records;
-        self.conflict_with_old_writers(tx, is_built.then_some((index, version)));
-        match is_built {
+        match built == counters.records {
             true => Ok(Vec::new()),
             false => Box::pin(self.check_unbuilt(tx, (index, version), built, counters)).await,
         }

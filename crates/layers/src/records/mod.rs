@@ -74,7 +74,7 @@ const TOTALS: u16 = 6;
 const WRITERS: u16 = 7;
 /// Only in claims: the values of unique indexes that a transaction's own saves hold.
 const TAKEN: u16 = 8;
-/// The audit of protocol 11 passes over these keys, where its unfinished `reindex` leaves rows.
+/// An unfinished `reindex` of protocol 11 may have left other rows under this prefix.
 const MARKS: (u16, u16) = (COUNTERS, 4);
 const BUILT: (u16, u16, &str) = (MARKS.0, MARKS.1, "built");
 const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
@@ -82,8 +82,7 @@ const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
 const SINCE: (u16, &str) = (COUNTERS, "since");
 const FORMER_SINCE: (u16, u16, &str) = (MARKS.0, MARKS.1, "since");
 const RECORD_COUNT: (u16, u16) = (COUNTERS, 0);
-/// Each save or delete makes the readers of this counter conflict. Only those of protocol 11 and earlier do that to
-/// the readers of any other, which is how a query tells them.
+/// Each save or delete makes the readers of this counter conflict. The other counters are added to without that.
 const BYTE_COUNT: (u16, u16) = (COUNTERS, 1);
 const CHANGE_COUNT: (u16, u16) = (COUNTERS, 2);
 
