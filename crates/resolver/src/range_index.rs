@@ -182,7 +182,7 @@ impl RangeIndex {
         cost: &mut usize,
         cost_max: usize,
     ) -> Meetings {
-        let (mut found, mut searched) = (Meetings::new(), BTreeMap::<usize, usize>::new());
+        let mut found = Meetings::new();
         let Some(hull) = &set.hull else { return found };
         // With more near its hull than it has ranges, it is cheaper to look for each of those.
         let (mut near, near_max) = (Vec::new(), set.source.borrowed().bytes() / DESCENT_COST);
@@ -191,28 +191,33 @@ impl RangeIndex {
             near.len() <= near_max
         });
         *cost += near.len();
-        let mut consider = |(member, at): (usize, Option<u32>), own, cost: &mut usize| {
-            *cost += 1;
-            if !found.contains_key(&member) {
-                let theirs = self.set_of(member);
-                let met = meeting((set, own), (theirs, at), cost);
-                found.extend(met.map(|met| (member, met)));
-                if at.is_none() {
+        // For one of its ranges, or for all at once. Members are listed as soon as they are due, or each of its
+        // ranges would be looked for in all that are scattered.
+        let mut look = |own: Option<(u32, ConflictRange)>| {
+            let mut searched = Vec::new();
+            *cost += own.map_or(0, |_| DESCENT_COST);
+            let mut consider = |(member, at): (usize, Option<u32>)| {
+                *cost += 1;
+                if !found.contains_key(&member) {
+                    let theirs = self.set_of(member);
+                    let met = meeting((set, own.map(|(at, _)| at)), (theirs, at), cost);
+                    found.extend(met.map(|met| (member, met)));
                     let count = own.map_or_else(|| set.len().min(theirs.len()), |_| 1);
-                    *searched.entry(member).or_default() += count;
+                    searched.extend(at.is_none().then_some((member, count)));
                 }
-            }
-            found.len() <= found_max && *cost <= cost_max
+                found.len() <= found_max && *cost <= cost_max
+            };
+            let goes_on = match own {
+                Some((_, range)) => self.tree.visit(range.begin(), reach(range).0, &mut consider),
+                None => near.iter().copied().all(consider),
+            };
+            searched.into_iter().for_each(|(member, count)| self.on_searched(member, count));
+            goes_on && *cost <= cost_max
         };
         _ = match are_few {
-            true => near.into_iter().all(|listed| consider(listed, None, cost)),
-            false => (0..).zip(set.iter()).all(|(own, (_, range))| {
-                *cost += DESCENT_COST;
-                let visit = &mut |listed| consider(listed, Some(own), cost);
-                self.tree.visit(range.begin(), reach(range).0, visit) && *cost <= cost_max
-            }),
+            true => look(None),
+            false => (0..).zip(set.iter()).all(|(own, (_, range))| look(Some((own, range)))),
         };
-        searched.into_iter().for_each(|(member, count)| self.on_searched(member, count));
         found
     }
 
