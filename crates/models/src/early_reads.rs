@@ -1,8 +1,8 @@
 //! An early read and its proof, with the shipped shares, resolvers and rule.
 //!
 //! The client scans two keys, which lie at different resolvers. Its base, its read version, each
-//! resolver's answer and the rows may all date from different moments. Resolvers may be ahead of what
-//! is committed. A recovery drops such batches and uses their versions again, and a forced one drops
+//! resolver's answer and the rows may all date from different moments. Resolvers may be behind what
+//! is committed, or ahead. A recovery drops batches that are not, and uses their versions again, and a forced one drops
 //! committed ones too. The old generation's resolvers and storage servers go on answering.
 
 use std::cell::Cell;
@@ -162,7 +162,7 @@ impl EarlyRead {
         Check { unlisted: unlisted_writes(&mutations.finish(), &check.writes), ..check }
     }
 
-    /// The answer of a resolver that has checked so many of the generation's batches.
+    /// The answer of a resolver that has had the cuts of so many of the generation's batches.
     fn prove(
         &self,
         (generation, resolver): (&Generation, usize),
@@ -178,7 +178,7 @@ impl EarlyRead {
         for &(version, batch) in &generation.batches[generation.inherited..checked] {
             let shares = partitions.partition([self.check_of(batch)].into_iter());
             let first = Versionstamp { version, index: 0 };
-            checker.check(version, &share::footprints(&shares[resolver], first));
+            checker.record(version, &share::footprints(&shares[resolver], first));
         }
         let gives_up = trouble == Some(Trouble::GivesUp);
         let mut range = ConflictRange::Span { begin: KEYS[0], end: b"z" };
@@ -276,9 +276,9 @@ impl Model for EarlyRead {
         actions.extend(state.read_version.is_none().then_some(Action::GetWatermark));
         for generation in generations.filter(|&it| it == asked || self.has(Flaw::MixesGenerations))
         {
-            let Generation { batches, committed, .. } = &state.generations[generation];
+            let Generation { batches, inherited, .. } = &state.generations[generation];
             for resolver in (0..2).filter(|&it| state.proofs[it].is_none()) {
-                for checked in *committed..=batches.len() {
+                for checked in *inherited..=batches.len() {
                     let troubles = [None, Some(Trouble::Evicts), Some(Trouble::GivesUp)];
                     actions.extend(troubles.map(|trouble| Action::Prove {
                         generation,

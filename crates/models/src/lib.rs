@@ -12,16 +12,15 @@
 //! cargo test --release -p ledgerline-models -- --nocapture
 //! ```
 //!
-//! Three models have too many states for the suite with teams of four and bad disks. With
+//! Some cases have too many states for the suite, such as teams of four with bad disks. With
 //! `MODEL_CHECK=full`, as in `scripts/model-check`, they are checked too, on all cores.
 
 #![cfg(test)]
 
 mod early_reads;
 mod erasing;
-mod fence;
 mod generation;
-mod handover;
+mod pipeline;
 mod register;
 mod sites;
 mod subscription;
