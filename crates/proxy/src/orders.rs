@@ -94,6 +94,7 @@ impl Proxy {
             }
 
             let (is_checking, routing) = (!checking.is_empty(), checking.routing.id);
+            let awaits_verdicts = orders.is_empty() && !checking.has_ready();
             let progress = async {
                 if !is_checking {
                     return pending().await;
@@ -110,7 +111,11 @@ impl Proxy {
                 let Some(answered) = orders.next().await else { return pending().await };
                 answered
             };
-            let mut stale = match race(answered, progress).await {
+            let event = match awaits_verdicts {
+                true => self.making_way(progress).await,
+                false => race(answered, progress).await,
+            };
+            let mut stale = match event {
                 Event::Verdicts => continue,
                 Event::Round => {
                     is_due = true;
@@ -168,6 +173,14 @@ impl Proxy {
             (is_due, awaited_round) = (ordering.checks.is_empty(), None);
             silent.set(silence());
         }
+    }
+
+    /// Lets another payload be sent during a `wait` for nothing but verdicts.
+    async fn making_way<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.queue.update(|queue| queue.awaiting_verdicts += 1);
+        let outcome = wait.await;
+        self.queue.update(|queue| queue.awaiting_verdicts -= 1);
+        outcome
     }
 
     fn take_ready(&self, ordering: &Ordering, checking: &mut Checking) -> Ready {

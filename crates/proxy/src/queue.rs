@@ -8,6 +8,8 @@ use std::{
 use super::transaction::Transaction;
 
 const PAYLOADS_IN_FLIGHT_MAX: usize = 64;
+/// So many more may wait for nothing but verdicts, or one frozen resolver would stop all commits.
+const AWAITING_VERDICTS_MAX: usize = 1024;
 /// Bounds what logs keep staged, and the tail that a recovery must copy.
 const FULL_PAYLOADS_IN_FLIGHT_MAX: usize = 8;
 /// A versionstamp's index has 16 bits.
@@ -29,6 +31,8 @@ pub(super) struct Queue {
     bytes_in_flight: usize,
     /// Of those, the payloads that wait for room, or are still going to the logs in pieces.
     pub bytes_in_pieces: usize,
+    /// How many of the payloads wait for nothing but verdicts.
+    pub awaiting_verdicts: usize,
     transactions_in_flight: usize,
     /// How long the last two payloads took.
     times: [Duration; 2],
@@ -76,7 +80,8 @@ impl Queue {
         let passed = if self.bytes < full_bytes { self.bytes_in_pieces } else { 0 };
         let passed = passed.min(FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes);
         !self.transactions.is_empty()
-            && self.in_flight.len() < PAYLOADS_IN_FLIGHT_MAX
+            && self.in_flight.len()
+                < PAYLOADS_IN_FLIGHT_MAX + self.awaiting_verdicts.min(AWAITING_VERDICTS_MAX)
             && self.bytes_in_flight - passed < FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes
     }
 

@@ -10,4 +10,5 @@ mod recalled_loans;
 mod recent_ids;
 mod roles_in_place;
 mod slow_resolvers;
+mod stalls;
 mod turns;
