@@ -2,7 +2,7 @@ use std::{num::NonZero, ops::Range, process::ExitCode};
 
 use clap::{ArgGroup, Parser, ValueEnum};
 use ledgerline_sim::{
-    Experiment, Mistake, Report, Summary, print_traces, run_at_scale, run_seed,
+    Experiment, Mistake, Report, Summary, print_traces, run_at_scale, run_contended_seed, run_seed,
     run_seed_with_mistake, run_wide_seed, run_with_two_bad_machines_after_stalls,
     run_with_two_bad_machines_widely, scenario_of, sweep, wide_scenario_of,
 };
@@ -31,6 +31,9 @@ struct Arguments {
     /// Checks the promise of progress, with two bad machines, in place of the seed's own story.
     #[arg(long, conflicts_with = "nodes")]
     progress: bool,
+    /// Has many clients fight over the keys of many proxies and resolvers, which stall.
+    #[arg(long, conflicts_with_all = ["nodes", "wide", "progress", "mistake"])]
+    contended: bool,
     /// Has the operator make this mistake in every seed, and not one of the seed's choice in some.
     #[arg(long, conflicts_with_all = ["nodes", "wide", "progress"])]
     mistake: Option<Mistake>,
@@ -58,12 +61,14 @@ fn main() -> ExitCode {
         nodes,
         wide,
         progress,
+        contended,
         mistake,
         jobs,
         failures,
         experiment,
     } = Arguments::parse();
     let (run_seed, flags): (fn(u64) -> Report, _) = match (progress, wide) {
+        _ if contended => (run_contended_seed, " --contended"),
         (false, false) => (run_seed, ""),
         (false, true) => (run_wide_seed, " --wide"),
         (true, false) => (run_with_two_bad_machines_after_stalls, " --progress"),
@@ -79,7 +84,7 @@ fn main() -> ExitCode {
     };
     let passed = match (seed, seeds) {
         (Some(seed), _) => {
-            if trace.is_some() && nodes.is_none() && !progress {
+            if trace.is_some() && nodes.is_none() && !progress && !contended {
                 println!("{:?}", if wide { wide_scenario_of(seed) } else { scenario_of(seed) });
             }
             trace.into_iter().for_each(print_traces);

@@ -71,6 +71,11 @@ pub fn run_wide_seed(seed: u64) -> Report {
     Report { hash: first.hash ^ second.hash, ..second }
 }
 
+/// A busy pipeline of many parts, where transactions race and payloads are ordered in parts.
+pub fn run_contended_seed(seed: u64) -> Report {
+    run(seed, Scenario::draw_contended(&SimRng::new(seed).fork()), story::tell)
+}
+
 pub fn run(
     seed: u64,
     scenario: Scenario,

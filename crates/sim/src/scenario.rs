@@ -153,6 +153,27 @@ impl Scenario {
         this.paced_for(transactions)
     }
 
+    /// For a contended run: clients of several proxies fight over the keys of several resolvers.
+    pub fn draw_contended(rng: &SimRng) -> Self {
+        let Self { mut settings, hardware, .. } = Self::draw(rng);
+        // So that verdicts may expire in a stall which brings no recovery.
+        settings.failure_timeout *= rng.pick(&[1, 1, 8]);
+        settings.memory_bytes = Settings::default().memory_bytes;
+        let mixes = [(); 2].map(|()| Workload::Operations(Mix::draw(rng)));
+        let increments = Workload::Increments { counters: rng.pick(&[2, 30]) };
+        let workloads =
+            [&mixes[..], &mixes, &[increments, Workload::Stubborn, Workload::draw(rng)]].concat();
+        let client = |_| (0..rng.within(3..=6)).map(|_| rng.pick(&workloads)).collect();
+        let this = Self {
+            settings,
+            hardware,
+            clients: (0..rng.within(4..=7)).map(client).collect(),
+            fault_mix: FaultMix::draw_stalls(rng),
+            ..Self::calm(rng.within(7..=12))
+        };
+        this.paced_for(rng.magnitude(1000.0, 4000.0))
+    }
+
     /// One wide scenario in ten has a twin, whose storm is of read errors.
     pub fn draw_with_read_errors(rng: &SimRng) -> Option<Self> {
         let (mut this, transactions) = Self::draw_wide_unpaced(rng);

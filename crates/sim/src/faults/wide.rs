@@ -106,6 +106,25 @@ impl FaultMix {
         Self { duration, aims_at_control, has_many_roles: true, ..dense }
     }
 
+    /// Many roles, which stall, lose each other and change in number. Most faults are too short for a recovery.
+    pub fn draw_stalls(rng: &SimRng) -> Self {
+        let stalls =
+            [Pause, Pause, SlowLinks, SlowLinks, BrokenLinks, Reconfiguration, Reconfiguration];
+        let others = [Crash, Resets, Stragglers, Starvation, ProxyIsolation, VersionLeap, Burst];
+        let faults = rng.sample(stalls.into_iter().chain(others), rng.within(2..=7)).into_iter();
+        Self {
+            duration: rng.millis(2000.0, 5000.0),
+            mean_gap: rng.millis(50.0, 600.0),
+            duration_max: rng.pick(&[30.0, 100.0, 300.0, 1500.0]),
+            follow_up_chance: rng.pick(&[0.0, 0.3]),
+            aim_at_probe_chance: rng.pick(&[0.0, 0.5, 0.9]),
+            mix: faults.map(|fault| (fault, rng.within(1..=4))).collect(),
+            is_wide: true,
+            has_many_roles: true,
+            ..Self::default()
+        }
+    }
+
     /// Read errors may strike every replica at once, so nothing else in this storm loses data.
     pub fn draw_unreadable(rng: &SimRng) -> Self {
         let harmless = [Crash, PowerCut, Blackout, Pause, Isolation, Lag, Stutter, Join, Exclusion];
