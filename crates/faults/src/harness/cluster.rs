@@ -52,6 +52,8 @@ pub struct Shape {
     pub pipeline_machines: usize,
     /// Machines take turns at them. With 0, none names a zone.
     pub zones: usize,
+    /// How many proxies and resolvers to begin with.
+    pub roles: Option<u8>,
     pub memory_mib: u32,
     pub tls: bool,
     pub has_backup: bool,

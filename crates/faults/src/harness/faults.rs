@@ -71,6 +71,8 @@ pub enum Fault {
     LaggingLog,
     /// Freeze a proxy again and again, and sometimes kill a log meanwhile
     FrozenProxy,
+    /// Freeze proxies, resolvers and logs, or cut their links, mostly too briefly for a recovery
+    Stalls,
     /// Destroy, freeze or cut off a whole zone
     ZoneLoss,
     /// Kill a log with at least 50,000 commits in flight
@@ -124,6 +126,7 @@ impl Fault {
         match self {
             Partition | OneWayPartition | PartialPartition | ClientPartition | QuietDeposal
             | LossyLinks | DialOutOnly | Readdress | ReusedAddresses | SwappedAddresses
+            | Stalls
                 if cluster.network.is_none() =>
             {
                 Some("root, ip and nft")
@@ -140,6 +143,7 @@ impl Fault {
             }
             CoordinatorDisk if cluster.machines.len() < 6 => Some("six machines"),
             Upgrade if cluster.next_binary.is_none() => Some("--upgrade-to"),
+            Stalls if cluster.shape.roles.is_none() => Some("--roles"),
             ZoneLoss if cluster.shape.zones < 3 => Some("three zones"),
             RenewCertificates if !cluster.shape.tls => Some("--tls"),
             StoreOutage if cluster.s3.is_none() => Some("--s3-server"),
@@ -182,6 +186,7 @@ impl Fault {
             }
             Fault::LaggingLog => return teams::lagging_log(rig),
             Fault::FrozenProxy => return teams::frozen_proxy(rig),
+            Fault::Stalls => return super::stalls::stall(rig),
             Fault::ZoneLoss => return losses::lose_zone(rig),
             Fault::Flood => return staged::flood(rig),
             Fault::LargeCommits => return staged::large_commits(rig, victims[0]),

@@ -16,6 +16,7 @@ mod quiet;
 mod rig;
 mod s3;
 mod staged;
+mod stalls;
 mod teams;
 mod truth;
 mod unsteady;
@@ -66,6 +67,9 @@ pub struct Settings {
     /// How many zones to spread the machines over
     #[arg(long, default_value_t = 0)]
     zones: usize,
+    /// Begin with so many proxies and resolvers, and two teams of logs [default: the cluster's choice]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(2..))]
+    roles: Option<u8>,
     /// Have the cluster back itself up throughout, and in the end restore some versions
     #[arg(long)]
     backup: bool,
@@ -112,6 +116,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
             .into(),
         pipeline_machines: settings.pipeline_machines,
         zones: settings.zones,
+        roles: settings.roles,
         memory_mib: settings.memory_mib,
         tls: settings.tls,
         has_backup: settings.backup,
@@ -181,6 +186,10 @@ fn possible(settings: &Settings, cluster: &Cluster) -> Vec<Fault> {
 fn inject_faults(rig: &mut Rig, mut faults: Vec<Fault>, length: Option<Duration>) -> Result<()> {
     ensure!(!faults.is_empty(), "none of these faults is possible here");
     rig.await_whole()?;
+    if let Some(count) = rig.cluster.shape.roles {
+        stalls::widen(rig, count)?;
+        rig.await_whole()?;
+    }
     let began = Instant::now();
     let is_over = || length.is_some_and(|length| began.elapsed() >= length);
     loop {
