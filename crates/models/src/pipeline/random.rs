@@ -54,7 +54,13 @@ fn draw_transaction(rng: &mut Rng, id: u64, users: u8, keys: u16) -> Check {
             let key = |user: u8, number: u16| [&[user][..], &number.to_be_bytes()].concat();
             match rng.usize(..40) {
                 0 => KeyRange::new(key(user, first), key(user.max(home), rng.u16(..keys))),
-                1..6 => KeyRange::new(key(user, first), key(user, first + rng.u16(1..4))),
+                1 => {
+                    let stamp = |it| Versionstamp { version: Version(it), index: 0 }.to_bytes();
+                    let [begin, end] =
+                        [id / 4, id / 4 + 5].map(|it| [&[home][..], &stamp(it)].concat());
+                    KeyRange::new(begin, end)
+                }
+                2..7 => KeyRange::new(key(user, first), key(user, first + rng.u16(1..4))),
                 _ => KeyRange::single(&key(user, first)),
             }
         };

@@ -82,13 +82,13 @@ fn fenced_attempt() -> Pipeline {
     case([&[attempt(1, &[], &[Key(b"u")])], &[fence(1)]])
 }
 
-/// The reader has the keys of one version, which the writer may or may not get.
+/// The reader has the keys of one version, which the writer gets if a chunk goes first.
 fn stamped_key() -> Pipeline {
-    let [begin, end] = [1, 2].map(|it| {
+    let [begin, end] = [2, 3].map(|it| {
         [&b"p"[..], &Versionstamp { version: Version(it), index: 0 }.to_bytes()].concat()
     });
     let writer = Check { stamped_prefixes: vec!["p".into()], ..attempt(2, &[], &[]) };
-    case([&[attempt(1, &[Span { begin: &begin, end: &end }], &[])], &[writer]])
+    case([&[attempt(1, &[Span { begin: &begin, end: &end }], &[])], &[writer], &[]])
 }
 
 /// A chunk, and a delivery whose mutations go beyond its conflict ranges.
@@ -153,7 +153,7 @@ fn a_fenced_attempt_has_committed_or_never_will() {
 
 #[test]
 fn a_versionstamped_key_conflicts_wherever_it_falls() {
-    stamped_key().assert_safe_at((1, 1), &[(1, 2), (3, 1)]);
+    stamped_key().assert_safe_at((0, 2), &[(1, 2), (2, 1)]);
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn each_rule_of_races_is_needed() {
         fenced_attempt().assert_needs(flaw, SERIAL);
     }
     neighbours().assert_needs(IgnoresWritersRaces, SERIAL);
-    stamped_key().with(&[Wait]).assert_needs(HidesStampedKeys, SERIAL);
+    stamped_key().assert_needs(HidesStampedKeys, SERIAL);
 }
 
 #[test]
