@@ -1,6 +1,9 @@
 //! The transactions that have passed their check here, and whose outcome no cut has told yet.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use ledgerline_protocol::{
     ConflictRange, KEYSPACE_END, Version, Versionstamp,
@@ -14,8 +17,10 @@ use slab::Slab;
 
 use super::range_index::{Meetings, RangeIndex, RangeSet};
 
-/// A reader with more writers to beat is refused, since it is all but sure to lose.
+/// A reader with more writers to beat is refused, since it is all but sure to lose. That goes only for those that were
+/// checked in so many versions before it: older ones may have stalled, or been given up.
 const WRITERS_MAX: usize = 64;
+const RECENT_VERSIONS: u64 = 50_000;
 /// A race takes as long to pass on as so many comparisons.
 const RACE_COST: usize = 32;
 
@@ -40,7 +45,22 @@ struct Check {
 struct Entry {
     candidate: Candidate,
     seat: u16,
+    /// The version of the last cut before it came.
+    checked: Version,
     footprint: Footprint,
+    fence_key: OnceCell<Option<(u32, usize)>>,
+}
+
+impl Entry {
+    /// Which of its reads that is, at the one resolver where it reads it.
+    fn fence_key(&self) -> Option<(u32, ConflictRange<'_>)> {
+        let reads = &self.footprint.reads;
+        let (nth, offset) = (*self.fence_key.get_or_init(|| {
+            let (nth, (read, offset)) = (0..).zip(reads.placed()).last()?;
+            read.reaches(KEYSPACE_END).then_some((nth, offset))
+        }))?;
+        Some((nth, reads.at(offset)))
+    }
 }
 
 /// Why a transaction has not become a candidate.
@@ -56,36 +76,44 @@ impl Candidates {
         self.entries.len()
     }
 
-    /// Takes in the transaction at `place`, whose verdict holds until `expiry`, and returns its races.
+    /// Takes in the transaction at `place`, whose verdict holds from `checked` to `expiry`, and returns its races.
     pub fn admit(
         &mut self,
         (share, place): (&CheckShare, u16),
         footprint: &Footprint,
-        expiry: Version,
+        [checked, expiry]: [Version; 2],
         (cost, cost_max): (&mut usize, usize),
     ) -> Result<Vec<Race>, Rejection> {
         let (candidate, seat) = (Candidate { check: share.check, place }, share.seat);
         let reads = RangeSet::new(footprint.reads.clone().into());
         let writes = RangeSet::new(footprint.writes.clone());
+        let (footprint, fence_key) = (footprint.clone(), OnceCell::new());
+        let own = Entry { candidate, seat, checked, footprint, fence_key };
 
-        let mut writers = self.writes.search(&reads, WRITERS_MAX, cost, cost_max);
-        if *cost > cost_max {
+        let mut recent = 0;
+        let is_no_crowd = |entry: usize| {
+            recent += usize::from(checked.since(self.entries[entry].checked) < RECENT_VERSIONS);
+            recent <= WRITERS_MAX
+        };
+        let mut writers = self.writes.search(&reads, is_no_crowd, cost, cost_max);
+        if *cost + RACE_COST * writers.len() > cost_max {
             return Err(Rejection::CostlyReads);
         }
-        writers.extend(self.fences_against(footprint));
+        writers.extend(self.fences_against(&own));
         let mut races = Vec::new();
         for (&entry, &[nth, _]) in &writers {
             let rival = self.entries[entry].candidate;
             // Its own payload's come first, unless they are held up. So a hot key has few candidates.
-            if writers.len() > WRITERS_MAX || rival.check == share.check && rival.place < place {
+            if recent > WRITERS_MAX || rival.check == share.check && rival.place < place {
                 return Err(Rejection::Conflict(nth));
             }
-            let side = Side::Reader { read_version: footprint.read_version.unwrap_or_default() };
+            let side =
+                Side::Reader { read_version: own.footprint.read_version.unwrap_or_default() };
             races.push(Race { place, side, rival, read: ReadId { seat, nth } });
         }
 
         let readers_max = cost_max.saturating_sub(*cost) / RACE_COST;
-        let mut readers = self.reads.search(&writes, readers_max, cost, cost_max);
+        let mut readers = self.reads.search(&writes, up_to(readers_max), cost, cost_max);
         if *cost > cost_max || readers.len() > readers_max {
             return Err(Rejection::CostlyWrites);
         } else if writes.is_fence() {
@@ -99,7 +127,7 @@ impl Candidates {
         races.retain(|race| race.rival != candidate);
         *cost += RACE_COST * races.len();
 
-        let entry = self.entries.insert(Entry { candidate, seat, footprint: footprint.clone() });
+        let entry = self.entries.insert(own);
         self.fences.extend(writes.is_fence().then_some(entry));
         self.reads.insert(entry, reads);
         self.writes.insert(entry, writes);
@@ -111,9 +139,9 @@ impl Candidates {
         Ok(races)
     }
 
-    fn fences_against(&self, attempt: &Footprint) -> Meetings {
+    fn fences_against(&self, attempt: &Entry) -> Meetings {
         let met = self.fences.iter().filter_map(|&fence| {
-            let (nth, key) = fence_key(attempt)?;
+            let (nth, key) = attempt.fence_key()?;
             Some((fence, [nth, self.writes.set_of(fence).find(key, &mut 0)?]))
         });
         met.collect()
@@ -121,7 +149,7 @@ impl Candidates {
 
     fn fenced_by(&self, fence: &RangeSet) -> Meetings {
         let met = self.entries.iter().filter_map(|(entry, attempt)| {
-            let (nth, key) = fence_key(&attempt.footprint)?;
+            let (nth, key) = attempt.fence_key()?;
             Some((entry, [fence.find(key, &mut 0)?, nth]))
         });
         met.collect()
@@ -156,7 +184,7 @@ impl Candidates {
 
     /// The checks with a candidate that writes any of `ranges`, or some of those.
     pub fn checks_writing(&mut self, ranges: &RangeSet) -> BTreeSet<CheckId> {
-        let writers = self.writes.search(ranges, WRITERS_MAX, &mut 0, usize::MAX);
+        let writers = self.writes.search(ranges, up_to(WRITERS_MAX), &mut 0, usize::MAX);
         writers.into_keys().map(|entry| self.entries[entry].candidate.check).collect()
     }
 
@@ -172,7 +200,8 @@ impl Candidates {
     }
 }
 
-/// Which of its reads that is, at the one resolver where it reads it.
-fn fence_key(attempt: &Footprint) -> Option<(u32, ConflictRange<'_>)> {
-    (0..).zip(attempt.reads.iter()).last().filter(|(_, read)| read.reaches(KEYSPACE_END))
+/// Ends a search once it has found more than `count`.
+fn up_to(count: usize) -> impl FnMut(usize) -> bool {
+    let mut rest = 0..count;
+    move |_| rest.next().is_some()
 }

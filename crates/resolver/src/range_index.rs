@@ -174,11 +174,12 @@ impl RangeIndex {
         self.members[member].as_ref().expect("a member")
     }
 
-    /// The members that meet `set`. It gives up once it has more than `found_max`, or `cost` passes `cost_max`.
+    /// The members that meet `set`. It gives up once `wants_more`, which is shown each, says no, or `cost` passes
+    /// `cost_max`.
     pub fn search(
         &mut self,
         set: &RangeSet,
-        found_max: usize,
+        mut wants_more: impl FnMut(usize) -> bool,
         cost: &mut usize,
         cost_max: usize,
     ) -> Meetings {
@@ -201,11 +202,14 @@ impl RangeIndex {
                 if !found.contains_key(&member) {
                     let theirs = self.set_of(member);
                     let met = meeting((set, own.map(|(at, _)| at)), (theirs, at), cost);
-                    found.extend(met.map(|met| (member, met)));
                     let count = own.map_or_else(|| set.len().min(theirs.len()), |_| 1);
                     searched.extend(at.is_none().then_some((member, count)));
+                    found.extend(met.map(|met| (member, met)));
+                    if met.is_some() && !wants_more(member) {
+                        return false;
+                    }
                 }
-                found.len() <= found_max && *cost <= cost_max
+                *cost <= cost_max
             };
             let goes_on = match own {
                 Some((_, range)) => self.tree.visit(range.begin(), reach(range).0, &mut consider),

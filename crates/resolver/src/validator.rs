@@ -66,8 +66,8 @@ impl Validator {
                     (Some(reservations::abort_over(&range, &footprint)), Some(range))
                 }
                 Verdict::Pass => {
-                    let budget = (&mut cost, cost_max);
-                    match self.candidates.admit((request, place), &footprint, expiry, budget) {
+                    let (life, budget) = ([checked, expiry], (&mut cost, cost_max));
+                    match self.candidates.admit((request, place), &footprint, life, budget) {
                         Ok(races) => {
                             let as_reader = races.first().filter(|it| it.side != Side::Writer);
                             let contended = as_reader.and_then(|race| read(race.read.nth));

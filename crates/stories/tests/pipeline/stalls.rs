@@ -98,7 +98,7 @@ fn on_wide_pipeline(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Sender) + '
 }
 
 /// Its transactions have passed their checks, and it has not heard from the logs. One of them reads what another
-/// proxy's transaction writes, and the rest write what that reads: as many as a reader may race with.
+/// proxy's transaction writes, and the rest write what that reads.
 #[test]
 fn a_frozen_proxys_candidates_hold_up_nobody() {
     on_wide_pipeline(async move |cluster, story, sender| {
@@ -110,11 +110,15 @@ fn a_frozen_proxys_candidates_hold_up_nobody() {
         let slow = Misbehaviour::SlowLinks(links_between(&machine, logs), PROMPT);
 
         let reader = sender.commit(frozen, version, &[b"read"], b"own");
-        let writers = join_all((0..64).map(|_| sender.commit(frozen, version, &[], b"written")));
+        let writers = join_all((0..1000).map(|_| sender.commit(frozen, version, &[], b"written")));
         let overtake = async {
             slow.during(cluster, &machine, cluster.sleep(PROMPT)).await;
-            let commit =
-                join(sender.commit(other, version, &[b"written"], b"read"), cluster.sleep(STALL));
+            let commit = async {
+                cluster.sleep(STALL - PROMPT).await;
+                sender.commit(other, version, &[], b"meanwhile").await;
+                join(sender.commit(other, version, &[b"written"], b"read"), cluster.sleep(PROMPT))
+                    .await
+            };
             Misbehaviour::Pause.during(cluster, &machine, commit).await.0
         };
         let ((outcome, took), (reader, writers)) = join(overtake, join(reader, writers)).await;
@@ -169,4 +173,29 @@ fn others_go_on_although_every_payload_needs_the_frozen_resolver() {
 #[test]
 fn others_go_on_although_most_payloads_have_only_the_frozen_resolvers_keys() {
     freeze_resolver_under(Duration::from_micros(250), 20);
+}
+
+/// The proxy gives up on the frozen resolver's transactions, and their cuts overtake their shares. So the resolver
+/// takes them for candidates until they expire.
+#[test]
+fn shares_that_were_given_up_refuse_no_reader_for_long() {
+    on_wide_pipeline(async move |cluster, story, sender| {
+        let Generation { proxies, resolvers, .. } = &sender.generation;
+        let place = sender.lone_role(story, resolvers.iter().map(|it| &it.process.address));
+        let [late, other] = [place, (place + 1) % resolvers.len()].map(|it| &resolvers[it]);
+        let (proxy, version) = (&proxies[0].address, sender.read_version().await);
+        let machine = machine_at(cluster, &late.process.address);
+        let link = Misbehaviour::Cut(links_between(&machine, [machine_at(cluster, proxy).id]));
+        let writers = join_all(
+            (0..200).map(|at| sender.commit(proxy, version, &[], &[late, other][at % 2].begin)),
+        );
+        let writers = link.during(cluster, &machine, writers).await;
+        let refused = writers.iter().filter(|it| matches!(it.0, CommitOutcome::NotCommitted(_)));
+        assert_eq!(refused.count(), 100);
+
+        cluster.sleep(SECOND / 2).await;
+        let (outcome, _) =
+            sender.commit(proxy, sender.read_version().await, &[&late.begin], b"own").await;
+        assert!(matches!(outcome, CommitOutcome::Committed(_)), "refused for nothing: {outcome:?}");
+    });
 }
