@@ -5,31 +5,28 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use ledgerline_host::pause_if_large;
 use ledgerline_protocol::{
-    KeyRange, Version,
+    KeyRange,
     messages::{
         proxy::Abort,
-        resolver::{CheckId, CheckShare, Race, ReadId, Verdicts},
-        sequencer::{Conditions, Part},
+        resolver::{CheckId, CheckShare, ReadId, Verdicts},
     },
     routing::Routing,
     share::{self, Check},
 };
 use ledgerline_runtime::{probe, race};
 
-use super::{Proxy, admission::OVERLOADED, queue::Queue, routes::ResolverLink, shares};
+use super::{
+    Proxy, admission::OVERLOADED, queue::Queue, routes::ResolverLink, shares, tally::Tally,
+};
 
 /// While commits take far less, verdicts hold for this part of the window. Resolvers keep a dead proxy's candidates for that long.
 const LIFETIME_DIVISOR: u64 = 4;
 
 /// What one check has brought so far.
 pub(super) struct Checking {
-    id: CheckId,
+    pub tally: Tally,
     pub routing: Rc<Routing>,
-    lifetime: u64,
     shares: Rc<Vec<Vec<Check>>>,
-    /// Those that are in no part yet, by place.
-    waiting: Vec<Waiting>,
-    races: Vec<Race>,
     /// The seats that have yet to answer.
     asked: BTreeMap<usize, Asked>,
     replies: FuturesUnordered<LocalBoxFuture<'static, (usize, Option<Verdicts>)>>,
@@ -42,24 +39,6 @@ struct Asked {
     signs_of_life: u64,
 }
 
-struct Waiting {
-    place: u16,
-    read_version: Option<Version>,
-    verdicts_due: usize,
-    /// The least of its verdicts'.
-    checked: Version,
-    abort: Option<Abort>,
-}
-
-/// Transactions that have their verdicts, and go in one order.
-pub(super) struct Ready {
-    pub part: Part,
-    pub conditions: Conditions,
-    /// By place, each with the reason if a resolver has refused it.
-    pub transactions: Vec<(u16, Option<Abort>)>,
-    pub reads: Reads,
-}
-
 pub(super) struct Reads(Rc<Vec<Vec<Check>>>);
 
 impl Reads {
@@ -70,25 +49,7 @@ impl Reads {
     }
 }
 
-impl Waiting {
-    fn is_ready(&self) -> bool {
-        self.verdicts_due == 0 || self.abort.is_some()
-    }
-}
-
 impl Checking {
-    pub fn has_ready(&self) -> bool {
-        self.waiting.iter().any(Waiting::is_ready)
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.waiting.iter().all(Waiting::is_ready)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
     /// Waits for one more resolver, or for ever if all have answered. Safe to cancel.
     pub async fn next_verdicts(&mut self, proxy: &Rc<Proxy>) {
         match self.replies.next().await {
@@ -112,7 +73,7 @@ impl Checking {
 
     fn on_reply(&mut self, proxy: &Rc<Proxy>, seat: usize, verdicts: Option<Verdicts>) {
         let Some(Asked { link, is_past, .. }) = self.asked.remove(&seat) else { return };
-        let Verdicts { checked, aborts, races } = verdicts.unwrap_or_else(|| {
+        let verdicts = verdicts.unwrap_or_else(|| {
             probe("proxy: had no verdicts from a resolver");
             proxy.suspect(&link);
             link.is_given_up.set(true);
@@ -120,45 +81,11 @@ impl Checking {
             let aborts = self.shares[seat].iter().map(|check| (check.place, abort.clone()));
             Verdicts { aborts: aborts.collect(), ..Verdicts::default() }
         });
-        self.races.extend(races);
-        for check in &self.shares[seat] {
-            if let Some(waiting) = at(&mut self.waiting, check.place) {
-                waiting.verdicts_due -= 1;
-                waiting.checked = waiting.checked.min(checked);
-            }
-        }
-        for (place, abort) in aborts {
-            at(&mut self.waiting, place).map(|waiting| waiting.abort.get_or_insert(abort));
-        }
+        self.tally.count(&self.shares[seat], verdicts);
     }
 
-    /// Those of a payload of so many `transactions` that have all their verdicts. The sequencer is asked about each
-    /// read version above `watermark`, and each that could leave the window.
-    pub fn take_ready(
-        &mut self,
-        transactions: u16,
-        watermark: Version,
-        window_versions: u64,
-    ) -> Ready {
-        let ready = Vec::from_iter(self.waiting.extract_if(.., |it| it.is_ready()));
-        let passed = ready.iter().filter(|it| it.abort.is_none());
-        let mut places = passed.clone().map(|it| it.place).peekable();
-        let left_out =
-            (0..transactions).filter(|place| places.next_if_eq(place).is_none()).collect();
-        let part = Part { check: self.id, transactions, settled: ready.len() as u16, left_out };
-
-        let checked = passed.clone().map(|it| it.checked).min().unwrap_or_default();
-        let safe = checked.plus(self.lifetime).minus(window_versions)..=watermark;
-        let read_versions = passed.filter_map(|it| Some((it.place, it.read_version?)));
-        let conditions = Conditions {
-            routing: self.routing.id,
-            checked,
-            lifetime: self.lifetime,
-            races: self.races.extract_if(.., |race| part.commits(race.place)).collect(),
-            read_versions: read_versions.filter(|(_, read)| !safe.contains(read)).collect(),
-        };
-        let transactions = ready.into_iter().map(|it| (it.place, it.abort)).collect();
-        Ready { part, conditions, transactions, reads: Reads(self.shares.clone()) }
+    pub fn reads(&self) -> Reads {
+        Reads(self.shares.clone())
     }
 
     /// Verdicts that nobody needs any more still show that their resolver is at work.
@@ -169,15 +96,6 @@ impl Checking {
             proxy.tasks.spawn(async move { race(counted, failed.wait_until(|it| *it)).await });
         }
     }
-
-    /// The places of those that are in no part, and now never will be.
-    pub fn take_rest(&mut self) -> Vec<u16> {
-        self.waiting.drain(..).map(|it| it.place).collect()
-    }
-}
-
-fn at(waiting: &mut [Waiting], place: u16) -> Option<&mut Waiting> {
-    waiting.binary_search_by_key(&place, |it| it.place).ok().map(|at| &mut waiting[at])
 }
 
 impl Proxy {
@@ -192,19 +110,9 @@ impl Proxy {
         let is_prompt =
             self.queue.read(Queue::last_time) < Duration::from_micros(short / LIFETIME_DIVISOR);
         let lifetime = if id.attempt == 0 && is_prompt { short } else { window_versions };
-        let mut waiting = Vec::from_iter(checks.iter().map(|check| Waiting {
-            place: check.place,
-            read_version: check.read_version,
-            verdicts_due: 0,
-            checked: Version(u64::MAX),
-            abort: None,
-        }));
         let (mut asked, replies) = (BTreeMap::new(), FuturesUnordered::new());
         let seats = routing.seats().zip(&*shares).enumerate();
         for (seat, (resolver, share)) in seats.filter(|(_, (_, share))| !share.is_empty()) {
-            for check in share {
-                at(&mut waiting, check.place).expect("it is one of them").verdicts_due += 1;
-            }
             let request = CheckShare {
                 generation: self.id(),
                 boot: resolver.boot,
@@ -227,7 +135,7 @@ impl Proxy {
             replies.push(verdicts.map(move |verdicts| (seat, verdicts)).boxed_local());
             asked.insert(seat, Asked { signs_of_life: link.signs_of_life(), link, is_past });
         }
-        assert!(waiting.iter().all(|it| it.verdicts_due > 0), "no resolver checks a transaction");
-        Checking { id, routing, lifetime, shares, waiting, races: Vec::new(), asked, replies }
+        let tally = Tally::new((id, routing.id, lifetime), checks, &shares);
+        Checking { tally, routing, shares, asked, replies }
     }
 }

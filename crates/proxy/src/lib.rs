@@ -23,6 +23,7 @@ mod room;
 mod routes;
 mod shares;
 mod site;
+mod tally;
 mod transaction;
 
 use std::{
@@ -61,6 +62,7 @@ pub use self::{
     probes::unlisted_writes,
     resolve::ClientLines,
     shares::{Partitions, split},
+    tally::{Ready, Tally},
     transaction::{Inspected, validate},
 };
 

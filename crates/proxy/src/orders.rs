@@ -23,9 +23,10 @@ use ledgerline_runtime::{Instant, probe, provoke, race};
 
 use super::{
     Proxy,
-    checks::{Checking, Reads, Ready},
+    checks::{Checking, Reads},
     commit::{Outcome, Unordered},
     holders::Holders,
+    tally::Ready,
 };
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
@@ -80,21 +81,21 @@ impl Proxy {
             (ordering.checks.is_empty(), None, false);
         loop {
             while checking.next_verdicts(self).now_or_never().is_some() {}
-            is_due |= checking.has_ready() && checking.is_complete() && goes_at_once;
+            is_due |= checking.tally.has_ready() && checking.tally.is_complete() && goes_at_once;
             if std::mem::take(&mut is_due) && !self.failed.get() {
                 let ready = self.take_ready(ordering, &mut checking);
-                orders.push(self.order(ordering, ready, holders));
+                orders.push(self.order(ordering, ready, checking.reads(), holders));
                 (awaited_round, has_ordered) = (None, true);
             }
-            if checking.is_empty() && orders.is_empty() {
+            if checking.tally.is_empty() && orders.is_empty() {
                 checking.finish(self);
                 return last_batch;
-            } else if checking.has_ready() {
+            } else if checking.tally.has_ready() {
                 awaited_round.get_or_insert_with(|| self.ask_for_round());
             }
 
-            let (is_checking, routing) = (!checking.is_empty(), checking.routing.id);
-            let awaits_verdicts = orders.is_empty() && !checking.has_ready();
+            let (is_checking, routing) = (!checking.tally.is_empty(), checking.routing.id);
+            let awaits_verdicts = orders.is_empty() && !checking.tally.has_ready();
             let progress = async {
                 if !is_checking {
                     return pending().await;
@@ -128,6 +129,7 @@ impl Proxy {
                 }
                 Event::Failed => {
                     checking
+                        .tally
                         .take_rest()
                         .into_iter()
                         .for_each(|place| answer(place, Err(Unordered::Never)));
@@ -156,7 +158,7 @@ impl Proxy {
             };
 
             probe("proxy: had transactions checked again");
-            stale.extend(checking.take_rest());
+            stale.extend(checking.tally.take_rest());
             stale.sort_unstable();
             if attempt == CHECKS_MAX || self.failed.get() {
                 stale.into_iter().for_each(|place| answer(place, Err(Unordered::Never)));
@@ -187,8 +189,8 @@ impl Proxy {
         let transactions = ordering.checks.len().try_into().expect("a payload is within its limit");
         let (watermark, window) =
             (self.watermark.get().version, self.host.settings.window_versions);
-        let ready = checking.take_ready(transactions, watermark, window);
-        if !checking.is_empty() {
+        let ready = checking.tally.take_ready(transactions, watermark, window);
+        if !checking.tally.is_empty() {
             probe("proxy: ordered a part of a payload");
         }
         ready
@@ -198,7 +200,8 @@ impl Proxy {
     fn order<'a>(
         &'a self,
         ordering: &Ordering,
-        Ready { part, conditions, transactions, reads }: Ready,
+        Ready { part, conditions, transactions }: Ready,
+        reads: Reads,
         holders: &mut Holders,
     ) -> impl Future<Output = Event> + use<'a> {
         self.host.metrics.stages.resolve.record(self.host.runtime.now() - ordering.began);

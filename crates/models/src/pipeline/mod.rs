@@ -1,9 +1,9 @@
-//! A commit's way from its proxy through the resolvers to the order, with the shipped routing, shares, validator and
-//! referee.
+//! A commit's way from its proxy through the resolvers to the order, with the shipped routing, shares, validator,
+//! tally and referee.
 //!
 //! Each payload has a proxy of its own, which may stall at any point. Shares reach the resolvers in any order, also
-//! after their transactions were decided. A resolver may lack any number of cuts. A proxy may order any of the
-//! transactions that have their verdicts, which also stands for verdicts and orders that are slow on their way.
+//! after their transactions were decided. A resolver may lack any number of cuts. Verdicts come back in any order,
+//! and a proxy may order the transactions that have theirs at any time.
 //! Besides, a history has a few [`Trouble`]s.
 //!
 //! [`state`] has the steps, and [`promises`] what must hold after them. [`tests`] goes through every history of a few
@@ -118,15 +118,18 @@ impl Pipeline {
     }
 
     fn orders(&self, state: &State, actions: &mut Vec<Action>) {
-        for check in 0..state.checks.len() {
-            let Some(ready) = state.ready(self, check) else { continue };
-            for mask in usize::from(!ready.is_empty())..1 << ready.len() {
-                let chosen = ready.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
-                let places = Vec::from_iter(chosen.map(|(_, &place)| place));
-                let order = |then| Action::Order { check, places: places.clone(), then };
+        for (check, checking) in state.checks.iter().enumerate() {
+            for mask in 0..1 << checking.answers.len() {
+                let chosen =
+                    checking.answers.keys().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
+                let seats = Vec::from_iter(chosen.map(|(_, &seat)| seat));
+                if !checking.can_order(self, &seats) {
+                    continue;
+                }
+                let order = |then| Action::Order { check, seats: seats.clone(), then };
                 actions.extend([Then::Cut, Then::SameBatch].map(order));
                 if self.allows(state, Trouble::Dropped) && state.next_cut.is_empty() {
-                    actions.push(Action::Drop { check, places });
+                    actions.push(Action::Drop { check, seats });
                 }
             }
         }
@@ -191,7 +194,8 @@ impl Model for Pipeline {
                     actions.push(deliver(false));
                     actions.extend(self.allows(state, Trouble::Reserved).then(|| deliver(true)));
                 }
-                let gives_up = self.allows(state, Trouble::Silence);
+                let gives_up =
+                    self.allows(state, Trouble::Silence) && !checking.closed.contains(&seat);
                 actions.extend(gives_up.then_some(Action::GiveUp { check, seat }));
             }
         }

@@ -139,12 +139,14 @@ impl Run {
                 },
             });
         }
-        let mut places = state.ready(model, check)?;
-        places.retain(|_| rng.usize(..5) > 0);
+        let mut seats = Vec::from_iter(state.checks[check].answers.keys().copied());
+        seats.retain(|_| rng.usize(..5) > 0);
         let then = rng.choice([Then::SameBatch, Then::NextBatch, Then::Cut])?;
-        (!places.is_empty()).then(|| match is_between_rounds && is_rare(rng, 50) {
-            true => Action::Drop { check, places },
-            false => Action::Order { check, places, then },
+        state.checks[check].can_order(model, &seats).then(|| {
+            match is_between_rounds && is_rare(rng, 50) {
+                true => Action::Drop { check, seats },
+                false => Action::Order { check, seats, then },
+            }
         })
     }
 
@@ -158,8 +160,8 @@ impl Run {
             }
         }
         for check in order {
-            let places = run.state.checks[check].places.clone();
-            run.step(Action::Order { check, places, then: Then::Cut });
+            let seats = run.state.checks[check].answers.keys().copied().collect();
+            run.step(Action::Order { check, seats, then: Then::Cut });
         }
         run.assert_promises();
         run

@@ -1,20 +1,20 @@
 //! What the proxies, the resolvers and the sequencer know, and their steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
-    BootId, GenerationId, KeyRange, ResolverPartition, Version, Versionstamp,
+    BootId, GenerationId, KeyRange, Process, ResolverPartition, Version, Versionstamp,
     early_reads::Probes,
     messages::{
         log::PayloadId,
-        proxy::Abort,
-        resolver::{CheckId, CheckShare, Race, Side, Verdicts},
-        sequencer::{Conditions, Cut, Loss, Part},
+        proxy::{Abort, Refusal},
+        resolver::{CheckId, CheckShare, Side, Verdicts},
+        sequencer::{Cut, Loss, Part},
     },
     routing::{self, Duty, Routing},
     share::{self, Check},
 };
-use ledgerline_proxy::split;
+use ledgerline_proxy::{Ready, Tally, split};
 use ledgerline_resolver::{Checker, Validator};
 use ledgerline_sequencer::Referee;
 
@@ -80,20 +80,18 @@ pub struct Checking {
     pub id: CheckId,
     routing: Routing,
     lifetime: u64,
-    pub places: Vec<u16>,
+    places: Vec<u16>,
     /// The node of each seat whose share is on its way.
     pub unanswered: BTreeMap<usize, usize>,
-    /// Those that are in no part yet.
-    waiting: BTreeMap<u16, Waiting>,
-    races: Vec<Race>,
+    /// By seat, the answers that are on their way back.
+    pub answers: BTreeMap<usize, Verdicts>,
+    /// The seats that have answered, or been given up.
+    pub closed: BTreeSet<usize>,
+    /// Of each seat's share.
+    shared: Vec<Vec<u16>>,
+    tally: Tally,
+    last_checked: Version,
     is_ordered: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-struct Waiting {
-    seats_due: Vec<usize>,
-    checked: Option<Version>,
-    refusal: Option<Outcome>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -113,10 +111,26 @@ pub enum Then {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Send(usize, Version),
-    Deliver { check: usize, seat: usize, catch_up: CatchUp, is_reserved: bool },
-    GiveUp { check: usize, seat: usize },
-    Order { check: usize, places: Vec<u16>, then: Then },
-    Drop { check: usize, places: Vec<u16> },
+    Deliver {
+        check: usize,
+        seat: usize,
+        catch_up: CatchUp,
+        is_reserved: bool,
+    },
+    GiveUp {
+        check: usize,
+        seat: usize,
+    },
+    /// The answers of these `seats` come first.
+    Order {
+        check: usize,
+        seats: Vec<usize>,
+        then: Then,
+    },
+    Drop {
+        check: usize,
+        seats: Vec<usize>,
+    },
     Wait(u64),
     Switch(usize),
     DropPastMap,
@@ -158,19 +172,6 @@ impl State {
         self.routing.seats().any(|it| *it == process(node, BootId(self.resolvers[node].boot)))
     }
 
-    /// The places that an order may have, if the check may have one.
-    pub fn ready(&self, model: &Pipeline, check: usize) -> Option<Vec<u16>> {
-        let Checking { waiting, places, is_ordered, .. } = &self.checks[check];
-        let is_ready = |it: &Waiting| {
-            it.seats_due.is_empty()
-                || it.refusal.is_some()
-                || it.checked.is_some() && model.has(Flaw::OrdersOnOneVerdict)
-        };
-        let ready = Vec::from_iter(waiting.iter().filter(|it| is_ready(it.1)).map(|it| *it.0));
-        // A chunk has no transactions, and one order.
-        (!ready.is_empty() || places.is_empty() && !is_ordered).then_some(ready)
-    }
-
     pub fn step(&mut self, model: &Pipeline, action: Action, live: &mut Live) {
         self.troubles += match action {
             Action::Send(_, read_version) => usize::from(read_version > self.version),
@@ -194,21 +195,21 @@ impl State {
                     self.resolvers[node].inputs.push(Input::Share { check, seat, is_reserved });
                     live.run(model, self, node).1.expect("the share's")
                 });
-                self.on_reply(model, check, seat, verdicts);
+                self.checks[check].close(seat, verdicts);
             }
-            Action::GiveUp { check, seat } => self.on_reply(model, check, seat, None),
-            Action::Order { check, places, then } => {
-                self.order(model, check, &places);
+            Action::GiveUp { check, seat } => self.checks[check].close(seat, None),
+            Action::Order { check, seats, then } => {
+                self.order(model, check, &seats);
                 match then {
                     Then::SameBatch => {}
                     Then::NextBatch => (self.version, self.indexes) = (self.version.plus(1), 0),
                     Then::Cut => self.cut(model, 1),
                 }
             }
-            Action::Drop { check, places } => {
-                let (part, _, taken) = self.take(model, check, &places);
+            Action::Drop { check, seats } => {
+                let Ready { part, transactions, .. } = self.take(model, check, &seats);
                 self.drop_order(part);
-                self.refuse(check, taken.into_keys());
+                self.refuse(check, transactions.into_iter().map(|it| it.0));
                 self.cut(model, 0);
             }
             Action::Wait(versions) => self.cut(model, versions),
@@ -221,8 +222,8 @@ impl State {
             }
             Action::Recovery => {
                 for check in 0..self.checks.len() {
-                    let rest = std::mem::take(&mut self.checks[check].waiting);
-                    self.refuse(check, rest.into_keys());
+                    let rest = self.checks[check].tally.take_rest();
+                    self.refuse(check, rest.into_iter());
                 }
                 let is_flawed = model.has(Flaw::VouchesBeforeOpening);
                 self.opening = if is_flawed { Version(0) } else { self.version };
@@ -245,40 +246,45 @@ impl State {
         Check { place, ..check }
     }
 
-    fn shares(&self, model: &Pipeline, checking: &Checking) -> Vec<Vec<Check>> {
-        let checks = checking.places.iter().map(|&place| {
-            let mut check = self.transaction(model, (checking.id.payload.proxy, place));
+    /// Some of a payload's transactions, and their shares.
+    fn split(
+        &self,
+        model: &Pipeline,
+        (id, places): (CheckId, &[u16]),
+        routing: &Routing,
+    ) -> (Vec<Check>, Vec<Vec<Check>>) {
+        let checks = Vec::from_iter(places.iter().map(|&place| {
+            let mut check = self.transaction(model, (id.payload.proxy, place));
             check.stamped_prefixes.retain(|_| !model.has(Flaw::HidesStampedKeys));
             check.read_version.take_if(|_| model.has(Flaw::BlindWriteIsTimeless));
             check
-        });
-        let mut shares = split(&checking.routing, &Vec::from_iter(checks));
+        }));
+        let mut shares = split(routing, &checks);
         if model.has(Flaw::ReadsSkipPastMaps) {
-            shares.iter_mut().rev().skip(checking.routing.present.len()).for_each(Vec::clear);
+            shares.iter_mut().rev().skip(routing.present.len()).for_each(Vec::clear);
         }
-        shares
+        (checks, shares)
     }
 
     fn check(&mut self, model: &Pipeline, id: CheckId, places: Vec<u16>) {
-        let mut checking = Checking {
-            id,
-            routing: self.routing.clone(),
-            lifetime: if id.attempt == 0 { model.lifetime } else { model.window_versions },
-            waiting: places.iter().map(|&place| (place, Waiting::default())).collect(),
-            places,
-            unanswered: BTreeMap::new(),
-            races: Vec::new(),
+        let routing = self.routing.clone();
+        let lifetime = if id.attempt == 0 { model.lifetime } else { model.window_versions };
+        let (checks, shares) = self.split(model, (id, &places), &routing);
+        let asked = routing.seats().enumerate().filter(|(seat, _)| !shares[*seat].is_empty());
+        let node_of = |it: &Process| (0..NODES).find(|&node| process(node, it.boot) == *it);
+        self.checks.push(Checking {
+            unanswered: asked.map(|(seat, it)| (seat, node_of(it).expect("a node"))).collect(),
+            answers: BTreeMap::new(),
+            closed: BTreeSet::new(),
+            shared: shares.iter().map(|it| it.iter().map(|it| it.place).collect()).collect(),
+            tally: Tally::new((wire_id(model, id), routing.id, lifetime), &checks, &shares),
+            last_checked: Version(0),
             is_ordered: false,
-        };
-        let seats = self.routing.seats().zip(self.shares(model, &checking)).enumerate();
-        for (seat, (resolver, share)) in seats {
-            for check in share {
-                checking.waiting.get_mut(&check.place).expect("one of them").seats_due.push(seat);
-                let node = (0..NODES).find(|&node| process(node, resolver.boot) == *resolver);
-                checking.unanswered.insert(seat, node.expect("one of the nodes"));
-            }
-        }
-        self.checks.push(checking);
+            id,
+            routing,
+            lifetime,
+            places,
+        });
     }
 
     fn catch_up(&mut self, node: usize, to: CatchUp) {
@@ -288,96 +294,45 @@ impl State {
         self.troubles += usize::from(to.has_gap);
     }
 
-    fn on_reply(
-        &mut self,
-        model: &Pipeline,
-        check: usize,
-        seat: usize,
-        verdicts: Option<Verdicts>,
-    ) {
-        let Checking { waiting, races, .. } = &mut self.checks[check];
-        for (place, waiting) in waiting.iter_mut().filter(|it| it.1.seats_due.contains(&seat)) {
-            waiting.seats_due.retain(|it| *it != seat);
-            let Some(Verdicts { checked, aborts, races: named }) = &verdicts else {
-                waiting.refusal.get_or_insert(Outcome::Refused);
-                continue;
-            };
-            let pick = if model.has(Flaw::LifetimeFromLastVerdict) { Ord::max } else { Ord::min };
-            waiting.checked = Some(waiting.checked.map_or(*checked, |it| pick(it, *checked)));
-            let abort =
-                aborts.iter().find(|it| it.0 == *place).map(|it| Outcome::Aborted(it.1.clone()));
-            waiting.refusal = waiting.refusal.take().or(abort);
-            races.extend(named.iter().filter(|race| race.place == *place));
-        }
-    }
-
     /// The proxy's part of an order.
-    fn take(
-        &mut self,
-        model: &Pipeline,
-        check: usize,
-        places: &[u16],
-    ) -> (Part, Conditions, BTreeMap<u16, Waiting>) {
+    fn take(&mut self, model: &Pipeline, check: usize, seats: &[usize]) -> Ready {
         let checking = &mut self.checks[check];
+        checking.receive(model, seats);
         checking.is_ordered = true;
-        let taken =
-            BTreeMap::from_iter(checking.waiting.extract_if(.., |it, _| places.contains(it)));
-        let passed = taken.iter().filter(|(_, it)| it.refusal.is_none());
-        let (payload, id) = (checking.id.payload.proxy, checking.id);
-        let transactions = model.payloads[payload].len() as u16;
-        let is_left_out = |place: &u16| match taken.get(place) {
-            Some(it) => it.refusal.is_some(),
-            None => !model.has(Flaw::PartCommitsTheRest),
-        };
-        let part = Part {
-            check: wire_id(model, id),
-            transactions,
-            settled: if model.has(Flaw::PartSettlesTheRest) {
-                transactions
-            } else {
-                taken.len() as u16
-            },
-            left_out: (0..transactions).filter(is_left_out).collect(),
-        };
-
-        let checked = passed.clone().filter_map(|(_, it)| it.checked).min().unwrap_or_default();
-        let safe = checked.plus(checking.lifetime).minus(model.window_versions)..=self.version;
-        let read_version = self.read_versions[&payload];
-        let is_told = !safe.contains(&read_version) && !model.has(Flaw::HidesReadVersions);
-        let told = passed.map(|(&place, _)| (place, read_version)).filter(|&(place, _)| {
-            is_told && model.payloads[payload][usize::from(place)].read_version.is_some()
-        });
-        let races = checking.races.extract_if(.., |race| taken.contains_key(&race.place));
-        let races = races.filter(|race| match race.side {
-            Side::Reader { .. } => !model.has(Flaw::IgnoresReadersRaces),
-            Side::Writer => !model.has(Flaw::IgnoresWritersRaces),
-        });
-        let conditions = Conditions {
-            routing: if model.has(Flaw::TakesStaleOrders) {
-                self.routing.id
-            } else {
-                checking.routing.id
-            },
-            checked: if model.has(Flaw::VerdictsNeverExpire) { self.version } else { checked },
-            lifetime: checking.lifetime,
-            races: races.filter(|race| part.commits(race.place)).collect(),
-            read_versions: told.collect(),
-        };
-        (part, conditions, taken)
+        let count = model.payloads[checking.id.payload.proxy].len() as u16;
+        let mut ready = checking.tally.take_ready(count, self.version, model.window_versions);
+        let Ready { part, conditions, transactions } = &mut ready;
+        match model.flaw {
+            Some(Flaw::IgnoresReadersRaces) => {
+                conditions.races.retain(|it| it.side == Side::Writer)
+            }
+            Some(Flaw::IgnoresWritersRaces) => {
+                conditions.races.retain(|it| it.side != Side::Writer)
+            }
+            Some(Flaw::VerdictsNeverExpire) => conditions.checked = self.version,
+            Some(Flaw::LifetimeFromLastVerdict) => conditions.checked = checking.last_checked,
+            Some(Flaw::HidesReadVersions) => conditions.read_versions.clear(),
+            Some(Flaw::TakesStaleOrders) => conditions.routing = self.routing.id,
+            Some(Flaw::PartSettlesTheRest) => part.settled = count,
+            Some(Flaw::PartCommitsTheRest) => {
+                part.left_out.retain(|place| transactions.iter().any(|it| it.0 == *place))
+            }
+            _ => {}
+        }
+        ready
     }
 
-    fn order(&mut self, model: &Pipeline, check: usize, places: &[u16]) {
-        let (mut part, conditions, taken) = self.take(model, check, places);
+    fn order(&mut self, model: &Pipeline, check: usize, seats: &[usize]) {
+        let Ready { mut part, conditions, transactions } = self.take(model, check, seats);
         let (id, version) = (self.checks[check].id, self.version.plus(1));
         if !self.referee.is_fresh((&part, &conditions), self.routing.id, version) {
             self.drop_order(part);
-            let mut stale = std::mem::take(&mut self.checks[check].waiting);
-            stale.extend(taken);
+            let mut stale = self.checks[check].tally.take_rest();
+            stale.extend(transactions.iter().map(|it| it.0));
+            stale.sort_unstable();
             return match id.attempt + 1 {
-                attempt if attempt == model.checks_max => self.refuse(check, stale.into_keys()),
-                attempt => {
-                    self.check(model, CheckId { attempt, ..id }, stale.into_keys().collect())
-                }
+                attempt if attempt == model.checks_max => self.refuse(check, stale.into_iter()),
+                attempt => self.check(model, CheckId { attempt, ..id }, stale),
             };
         }
         let losses = BTreeMap::from_iter(self.referee.decide(&mut part, &conditions, version));
@@ -385,9 +340,10 @@ impl State {
         let stamp = |place| Versionstamp { version, index: first + place };
         let kept = (0..part.transactions).filter(|&place| part.commits(place));
         self.committed.extend(kept.map(|place| (stamp(place), (payload, place))));
-        for (place, Waiting { refusal, .. }) in taken {
+        for (place, abort) in transactions {
             let lost = losses.get(&place).map(|&loss| Outcome::Lost(loss, stamp(place)));
-            let outcome = refusal.or(lost).unwrap_or(Outcome::Committed(stamp(place)));
+            let outcome =
+                abort.map(Outcome::Aborted).or(lost).unwrap_or(Outcome::Committed(stamp(place)));
             assert!(self.outcomes.insert((payload, place), outcome).is_none(), "answered twice");
         }
         self.indexes += part.transactions;
@@ -443,7 +399,41 @@ impl State {
 
 impl Checking {
     pub fn is_open(&self) -> bool {
-        !self.waiting.is_empty() || !self.unanswered.is_empty()
+        !self.tally.is_empty() || !self.unanswered.is_empty()
+    }
+
+    /// Whether it has an order to send once the answers of `seats` have come. A chunk has no transactions, and one order.
+    pub fn can_order(&self, model: &Pipeline, seats: &[usize]) -> bool {
+        let mut later = self.clone();
+        later.receive(model, seats);
+        later.tally.has_ready() || self.places.is_empty() && !self.is_ordered
+    }
+
+    /// Without verdicts, the proxy refuses the share's transactions.
+    fn close(&mut self, seat: usize, verdicts: Option<Verdicts>) {
+        let refused = |&place| (place, Abort::Refused(Refusal::Unavailable));
+        let aborts = self.shared[seat].iter().map(refused).collect();
+        if self.closed.insert(seat) {
+            self.answers
+                .insert(seat, verdicts.unwrap_or(Verdicts { aborts, ..Verdicts::default() }));
+        }
+    }
+
+    fn receive(&mut self, model: &Pipeline, seats: &[usize]) {
+        let mut answers = Vec::from_iter(self.answers.extract_if(.., |it, _| seats.contains(it)));
+        if let Some(&(_, Verdicts { checked, .. })) = answers.last() {
+            self.last_checked = checked;
+            let taken_for_granted =
+                self.unanswered.keys().filter(|_| model.has(Flaw::OrdersOnOneVerdict));
+            let taken_for_granted = taken_for_granted.filter(|&&seat| self.closed.insert(seat));
+            answers.extend(
+                taken_for_granted.map(|&it| (it, Verdicts { checked, ..Verdicts::default() })),
+            );
+        }
+        for (seat, verdicts) in answers {
+            let share = self.shared[seat].iter().map(|&place| Check { place, ..Check::default() });
+            self.tally.count(&Vec::from_iter(share), verdicts);
+        }
     }
 }
 
@@ -473,6 +463,8 @@ impl Live {
                 }
                 Input::Share { check, seat, is_reserved } => {
                     let checking = &state.checks[check];
+                    let (_, shares) =
+                        state.split(model, (checking.id, &checking.places), &checking.routing);
                     let request = CheckShare {
                         generation: GenerationId { ordinal: 1, attempt: 0 },
                         boot: BootId(state.resolvers[node].boot),
@@ -485,7 +477,7 @@ impl Live {
                             checking.routing.floor
                         },
                         lifetime: checking.lifetime,
-                        share: share::encode(&state.shares(model, checking)[seat]),
+                        share: share::encode(&shares[seat]),
                     };
                     let reserved = |_: &_| is_reserved.then_some(KeyRange::ALL);
                     verdicts = validator.check(&request, reserved, |_, _| ()).ok();

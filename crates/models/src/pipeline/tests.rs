@@ -69,13 +69,16 @@ fn three_increments() -> Pipeline {
     case([&a, &b, &c])
 }
 
-/// Either may be ordered without the other, or first.
+/// The second needs one resolver less, and so may be ordered first.
 fn neighbours() -> Pipeline {
     case([&[attempt(1, &[HIGH], &[LOW]), attempt(2, &[], &[HIGH])]])
 }
 
 fn parts_and_reader() -> Pipeline {
-    case([&[attempt(1, &[], &[HIGH]), attempt(2, &[], &[Key(b"q")])], &[attempt(3, &[HIGH], &[])]])
+    case([
+        &[attempt(1, &[], &[Key(b"q")]), attempt(2, &[], &[LOW, HIGH])],
+        &[attempt(3, &[HIGH], &[])],
+    ])
 }
 
 fn fenced_attempt() -> Pipeline {
