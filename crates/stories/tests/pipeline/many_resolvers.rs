@@ -2,19 +2,22 @@
 
 use ledgerline_client::{Options, Transaction};
 use ledgerline_protocol::{
-    CommitId,
+    BootId, CommitId, Process, Trust, Version,
     limits::KEY_BYTES_MAX,
     messages::{
         control::Configure,
+        log::PayloadId,
         proxy::{Resolution, ResolveCommits},
+        resolver::{CheckId, CheckShare},
     },
+    share,
 };
 
 use ledgerline_sim::{
     scenario::Scenario,
     world::{Barrier, Link},
 };
-use ledgerline_stories::{SECOND, application, stage};
+use ledgerline_stories::{SECOND, application, inspect::view, stage};
 
 fn commit_with(resolvers: u32, fill: fn(&Transaction)) {
     stage(Scenario::calm(9), async move |cluster, story| {
@@ -101,4 +104,27 @@ fn a_machine_that_cannot_be_dialled_is_no_resolver_although_all_are_wanted() {
             story.demand_progress(widen).await.unwrap();
         });
     }
+}
+
+/// A node that has restarted may get a seat again while a past map names its earlier boot, whose writes it lacks.
+#[test]
+fn a_resolver_answers_no_share_for_another_boot() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let generation = view(story).cluster_state.generation.clone().unwrap();
+        let Process { address, boot, .. } = &generation.resolvers[0].process;
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        for (named, is_answered) in [(*boot, true), (BootId(boot.0 ^ 1), false)] {
+            let request = CheckShare {
+                generation: generation.id(),
+                boot: named,
+                check: CheckId { payload: PayloadId { proxy: 0, sequence: 0 }, attempt: 0 },
+                seat: 0,
+                transactions: 0,
+                floor: Version(0),
+                lifetime: 1,
+                share: share::encode(&[]),
+            };
+            assert_eq!(node.rpc().call(address, &request).await.is_ok(), is_answered);
+        }
+    });
 }
