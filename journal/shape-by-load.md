@@ -22,7 +22,7 @@ No stored format changed. A proxy's name is the revision at which it started, wi
 
 Two past maps are kept, so three changes within five seconds would refuse a transaction that spans them. The controller's steps are too far apart for that.
 
-**The model** (`crates/models/src/handover.rs`) runs the shipped routing, splitting and checker through every history of seven events: switches, dropped maps, a recovery, and a reader and a writer or fence whose proxies may be any number of routings behind.
+**The model** (since replaced by [that of the whole pipeline](check-first-review.md)) ran the shipped routing, splitting and checker through every history of seven events: switches, dropped maps, a recovery, and a reader and a writer or fence whose proxies may be any number of routings behind.
 In each state it sends probes by every map. It finds a counterexample without each of five rules. Messages between the sequencer and resolvers are not reordered in it: the simulator does that, and a fifth of its random seeds change the front.
 
 An operator's counts still go by a recovery, which can move the sequencer and the logs to suit them.
