@@ -19,7 +19,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::{Proxy, commit::Unordered, refused, transaction::Transaction};
+use super::{Proxy, outcome::Unordered, refused, transaction::Transaction};
 
 /// A chunk is this much of a full payload, unless the chunked commit would then be late.
 const CHUNK_PERCENT: usize = 25;

@@ -21,24 +21,14 @@ use ledgerline_rpc::Peer;
 use ledgerline_runtime::provoke;
 
 use super::{
-    Proxy, admission::OVERLOADED, holders::Holders, orders::Ordering, refused,
+    Proxy,
+    admission::OVERLOADED,
+    holders::Holders,
+    orders::Ordering,
+    outcome::{Outcome, Unordered},
+    refused,
     transaction::Transaction,
 };
-
-/// Why a transaction has no outcome from the order.
-#[derive(Clone, Copy)]
-pub(super) enum Unordered {
-    /// It is in no batch, and never will be.
-    Never,
-    /// Likewise, since its transactions grew too old on their way to the logs.
-    TooSlow,
-    /// Likewise, since other payloads had the room that it needed.
-    NoRoom,
-    /// It may be in a batch, and that may survive the recovery.
-    Unknown,
-}
-
-pub(super) type Outcome = Result<CommitOutcome, Unordered>;
 
 /// All that is needed to send some transactions.
 pub(super) struct Outgoing {

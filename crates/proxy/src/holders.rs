@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke, race};
 
-use super::{Proxy, commit::Unordered, queue::Queue};
+use super::{Proxy, outcome::Unordered, queue::Queue};
 
 /// The oldest payload that waits for its logs is given up after this many failure timeouts, and more if it is large.
 const TIMEOUTS_MAX: usize = 2;

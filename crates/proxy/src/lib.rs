@@ -14,6 +14,7 @@ mod chunked_commit;
 mod commit;
 mod holders;
 mod orders;
+mod outcome;
 mod pieces;
 mod probes;
 mod queue;

@@ -24,8 +24,8 @@ use ledgerline_runtime::{Instant, probe, provoke, race};
 use super::{
     Proxy,
     checks::{Checking, Reads},
-    commit::{Outcome, Unordered},
     holders::Holders,
+    outcome::{Outcome, Unordered},
     tally::Ready,
 };
 

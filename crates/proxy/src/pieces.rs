@@ -29,7 +29,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Instant, Signal, probe, provoke, race};
 
-use super::{Proxy, commit::Unordered, room::Room};
+use super::{Proxy, outcome::Unordered, room::Room};
 
 /// A transaction or a chunk with more bytes of mutations than this makes its payload go in pieces.
 const WHOLE_BYTES_MAX: usize = 512 << 10;

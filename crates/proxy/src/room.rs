@@ -14,7 +14,7 @@ use ledgerline_rpc::{Peer, Replies};
 use ledgerline_runtime::{Signal, probe, provoke, race};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Proxy, commit::Unordered};
+use super::{Proxy, outcome::Unordered};
 
 /// A payload waits for room for this part of the window. If each waited until it was nearly too old,
 /// none in a long line would commit.
