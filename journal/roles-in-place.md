@@ -53,3 +53,11 @@ Three things had relied on the recovery to end a wait for a proxy, and now end a
 
 A proxy's complaint does not say which end is at fault. If commits go on after it, the proxy is the cheaper one to replace. But idle batches commit even if no proxy reaches the sequencer, so a second proxy's complaint starts a recovery.
 For the same reason, of the two ends of a broken link, one that has only a proxy is blamed first.
+
+## Quick machines
+
+At full size one resolver's host withheld half of its cores while 26 nodes were spare, and no rule found a problem there. Nodes now report the kernel's steal time, as a share of the time that they wanted.
+From a quarter, a spare is last in line, and a resolver is handed over to a spare under a tenth. Logs and the sequencer stay, since they would take a recovery.
+
+An idle VM may be denied little until it gets a role. So the sums fade by half only in a minute, and a machine's time under load outweighs its idle time for several.
+**This has run only in the simulator,** where a process merely claims the share. Whether idle spares foretell their hosts is a question for separate machines.

@@ -22,6 +22,8 @@ use super::{
 /// its time on the excess.
 const LOPSIDED: f32 = 1.4;
 const EXCESS_LOAD_MAX: f32 = 0.2;
+/// A resolver that is held back moves only to a machine whose host withholds less than this.
+const WITHHELD_SHARE_QUICK: f32 = 0.1;
 /// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
 const PROVOKED_ONE_IN: usize = 8;
 const PROVOKED_COUNT_MAX: usize = 3;
@@ -71,7 +73,8 @@ impl Controller {
         let is_recut =
             wanted.resolvers != present.resolvers || is_lopsided(roster, resolvers) || is_provoked;
         if wanted == present && !is_recut {
-            return None;
+            return has_rested
+                .then(|| self.with_quicker_resolvers(roster, cluster_state, generation));
         }
         let spares = &mut self
             .best_first(shape::spares(roster, cluster_state), roster, cluster_state)
@@ -87,7 +90,32 @@ impl Controller {
         Some(next)
     }
 
-    /// The `spares` that can take a role at once. The best have no shards, and a machine that has few roles.
+    /// A slow resolver delays every client, where a slow proxy loses its clients to the others.
+    fn with_quicker_resolvers(
+        &self,
+        roster: &Roster,
+        cluster_state: &ClusterState,
+        generation: &Generation,
+    ) -> Generation {
+        let mut next = generation.clone();
+        let is_slow = |it: &&mut ResolverPartition| {
+            it.process != generation.sequencer
+                && roster.get(&it.process.address).is_some_and(Member::is_held_back)
+        };
+        if let Some(slow) = next.resolvers.iter_mut().find(is_slow) {
+            let mut spares = shape::spares(roster, cluster_state);
+            spares.retain(|it| {
+                it.info.class == NodeClass::Pipeline
+                    && it.report.withheld_share < WITHHELD_SHARE_QUICK
+            });
+            if let Some(spare) = self.best_first(spares, roster, cluster_state).into_iter().next() {
+                slow.process = spare;
+            }
+        }
+        next
+    }
+
+    /// The `spares` that can take a role at once. The best have no shards, and a quick machine that has few roles.
     pub(super) fn best_first(
         &self,
         mut spares: Vec<&Member>,
@@ -107,6 +135,7 @@ impl Controller {
             (
                 !roster.is_trusted(member.process()),
                 has_shards,
+                member.is_held_back(),
                 *roles,
                 address == self.host.address(),
             )

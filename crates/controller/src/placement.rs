@@ -331,7 +331,8 @@ impl<'a> Assignment<'a> {
     ) -> Option<Vec<Process>> {
         self.candidates.sort_by_cached_key(|(member, roles)| {
             let held = self.held.get(member.process());
-            (rank(member, *roles), !held.is_some_and(|it| it.contains(&seat)), held.is_some())
+            let is_new = !held.is_some_and(|it| it.contains(&seat));
+            (rank(member, *roles), is_new, held.is_some(), is_new && member.is_held_back())
         });
         let suited = self.candidates.iter_mut().filter(|(member, _)| suits(member));
         let chosen: Vec<_> = suited.take(count).collect();

@@ -38,6 +38,7 @@ const AUTOMATIC_AFRESH: Duration = Duration::from_secs(60);
 const LOAD_PERIODS: [Duration; 2] = [Duration::from_millis(2500), Duration::from_secs(10)];
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
+const WITHHELD_SHARE_MAX: f32 = 0.25;
 const PEAK_HALF_LIFE: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
@@ -234,6 +235,11 @@ impl Member {
     pub fn is_far_behind(&self) -> bool {
         self.behind_since
             .is_some_and(|since| !self.has_kept_up || self.heard - since >= LAG_PROVEN_AFTER)
+    }
+
+    /// Whether its host withholds so much processor time that others are better for a role.
+    pub fn is_held_back(&self) -> bool {
+        self.report.withheld_share >= WITHHELD_SHARE_MAX
     }
 
     pub fn holds_map(&self) -> bool {

@@ -69,6 +69,8 @@ pub struct NodeReport {
     pub cpu_quota: Option<CpuQuota>,
     /// It has to read values on threads.
     pub lacks_io_uring: bool,
+    /// Of the processor time that its machine has wanted in the last minutes, the share that its host withheld.
+    pub withheld_share: f32,
     pub stalls: Stalls,
     pub links: Links,
     /// Some of its misdials of the last few seconds.

@@ -116,6 +116,10 @@ pub trait Environment: Send + Sync + 'static {
     fn cpu_quota(&self) -> Option<CpuQuota> {
         None
     }
+    /// `None` where that cannot be known.
+    fn machine_time(&self) -> Option<MachineTime> {
+        None
+    }
     /// The simulator has its processes stand for different releases.
     fn protocols(&self) -> ProtocolRange {
         ProtocolRange::OWN
@@ -131,6 +135,14 @@ pub struct Usage {
     pub thread_cpu: Duration,
     /// Time for which the event loop had work to do.
     pub busy: Duration,
+}
+
+/// Totals for all processors of the machine, since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MachineTime {
+    pub worked: Duration,
+    /// It had work, but its host ran other virtual machines.
+    pub withheld: Duration,
 }
 
 /// A cheap handle to an [`Environment`], with conveniences.
@@ -246,6 +258,10 @@ impl Runtime {
 
     pub fn cpu_quota(&self) -> Option<CpuQuota> {
         self.0.cpu_quota()
+    }
+
+    pub fn machine_time(&self) -> Option<MachineTime> {
+        self.0.machine_time()
     }
 
     /// The protocol versions that this process speaks.

@@ -51,7 +51,7 @@ use self::{
     alarm::Alarms, container::QuotaMeter, names::NAMES, packets::Dialled,
     socket_threads::SocketThreads,
 };
-use crate::{Environment, Handshake, Instant, Runtime, Socket, Usage};
+use crate::{Environment, Handshake, Instant, MachineTime, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
 /// uses it later. Its ordinary sleeps end on whole milliseconds.
@@ -212,6 +212,10 @@ impl Environment for Real {
         self.quota.read()
     }
 
+    fn machine_time(&self) -> Option<MachineTime> {
+        parse_machine_time(&std::fs::read_to_string("/proc/stat").ok()?)
+    }
+
     fn usage(&self) -> Usage {
         let clocks = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime];
         let [cpu, thread_cpu] = clocks.map(|it| clock_gettime(it).try_into().unwrap_or_default());
@@ -220,6 +224,15 @@ impl Environment for Real {
         let busy: Duration = workers.map(|w| metrics.worker_total_busy_duration(w)).sum();
         Usage { cpu, thread_cpu, busy: busy / metrics.num_workers() as u32 }
     }
+}
+
+/// The first line of `/proc/stat` counts in hundredths of a second.
+fn parse_machine_time(stat: &str) -> Option<MachineTime> {
+    let fields = stat.lines().next()?.split_whitespace().skip(1);
+    let times = fields.map(|ticks| Some(Duration::from_millis(ticks.parse::<u64>().ok()? * 10)));
+    let times = times.collect::<Option<Vec<_>>>()?;
+    let &[user, nice, system, _idle, _iowait, irq, softirq, steal] = times.first_chunk()?;
+    Some(MachineTime { worked: user + nice + system + irq + softirq, withheld: steal })
 }
 
 /// The same for all processes of one running kernel, in whatever containers.

@@ -1,14 +1,20 @@
-//! How busy the node's event loop is.
+//! How busy the node's event loop is, and how much processor time its machine is denied.
 
 use std::time::Duration;
 
-use ledgerline_runtime::{Instant, Runtime};
+use ledgerline_runtime::{Instant, MachineTime, Runtime};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(200);
 /// Socket threads take over above the first of these loads, until it is below the second. They take a
 /// quarter of the event loop's work and cost up to a core, so they are only for a loop that is nearly full.
 const SOCKET_THREADS_FROM: f32 = 0.9;
 const SOCKET_THREADS_UNTIL: f32 = 0.6;
+const WITHHELD_INTERVAL: Duration = Duration::from_secs(1);
+/// Time counts for half as much after this. So a machine that was denied much under load is remembered for that while
+/// it is idle, and gets no role back too soon.
+const WITHHELD_HALF_LIFE: Duration = Duration::from_secs(60);
+/// Fewer seconds than this prove little.
+const WANTED_SECONDS_MIN: f32 = 2.0;
 
 /// Has socket threads relieve the event loop whenever it is busy, until this is dropped.
 pub(super) async fn relieve_when_busy(runtime: Runtime) {
@@ -60,5 +66,32 @@ impl Load {
             *self = Self { since: now, busy_before: busy, busy_share: share.min(1.0) };
         }
         self.busy_share
+    }
+}
+
+/// Measures how much of the processor time that a virtual machine wants its host withholds.
+#[derive(Default)]
+pub(super) struct Withheld {
+    last: Option<(Instant, MachineTime)>,
+    worked_seconds: f32,
+    withheld_seconds: f32,
+}
+
+impl Withheld {
+    /// From 0 to 1.
+    pub fn share(&mut self, runtime: &Runtime) -> f32 {
+        let now = runtime.now();
+        if self.last.is_none_or(|(at, _)| now - at >= WITHHELD_INTERVAL)
+            && let Some(time) = runtime.machine_time()
+            && let Some((at, before)) = self.last.replace((now, time))
+        {
+            let kept = 0.5f32.powf((now - at).div_duration_f32(WITHHELD_HALF_LIFE));
+            let add = |sum: f32, total: Duration, before| {
+                sum * kept + total.saturating_sub(before).as_secs_f32()
+            };
+            self.worked_seconds = add(self.worked_seconds, time.worked, before.worked);
+            self.withheld_seconds = add(self.withheld_seconds, time.withheld, before.withheld);
+        }
+        self.withheld_seconds / WANTED_SECONDS_MIN.max(self.worked_seconds + self.withheld_seconds)
     }
 }

@@ -131,6 +131,7 @@ pub async fn run(
             tenants,
             sites: SiteService::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
+            withheld: Default::default(),
             leaving: handle.leaving,
             remembered: Signal::default(),
             overtaken_by: Signal::new(overtaken_by),

@@ -30,6 +30,7 @@ impl Node {
             cores: self.host.runtime.cores(),
             cpu_quota: self.host.runtime.cpu_quota(),
             lacks_io_uring: self.host.settings.lacks_io_uring,
+            withheld_share: self.withheld.borrow_mut().share(&self.host.runtime),
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             misdials: self.host.rpc.misdials().into_iter().take(MISDIALS_MAX).collect(),

@@ -19,7 +19,11 @@ use ledgerline_rpc::{Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 use ledgerline_storage::Storage;
 
-use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
+use super::{
+    disk_test::DiskTester,
+    load::{Load, Withheld},
+    pipeline::Pipelines,
+};
 use crate::{backup::Backup, change_feed::ChangeFeeds, tenants::Tenants};
 
 pub(super) struct Node {
@@ -54,6 +58,7 @@ pub(super) struct Node {
     pub(super) change_feeds: Rc<ChangeFeeds>,
     pub(super) sites: Rc<crate::standby::SiteService>,
     pub(super) load: RefCell<Load>,
+    pub(super) withheld: RefCell<Withheld>,
     pub(super) disk_tester: DiskTester,
     /// The highest version that a controller has said to be committed.
     pub(super) committed: Cell<Version>,

@@ -5,7 +5,7 @@ use ledgerline_protocol::{
     Address, ProtocolRange, Trust,
     status::{Cores, Packets},
 };
-use ledgerline_runtime::{Environment, Handshake, Instant, Runtime, Socket, Usage};
+use ledgerline_runtime::{Environment, Handshake, Instant, MachineTime, Runtime, Socket, Usage};
 
 use super::{MachineId, Network, Process};
 
@@ -87,6 +87,11 @@ impl Environment for Simulated {
 
     fn cores(&self) -> Option<Cores> {
         self.process.claimed_cores()
+    }
+
+    fn machine_time(&self) -> Option<MachineTime> {
+        let (share, time) = (self.process.claimed_withheld_share()?, self.now().0);
+        Some(MachineTime { worked: time.mul_f32(1.0 - share), withheld: time.mul_f32(share) })
     }
 
     fn usage(&self) -> Usage {

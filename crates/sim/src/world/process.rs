@@ -82,6 +82,7 @@ struct State {
     /// The process's core. Without one, its work takes no time.
     core: Option<Core>,
     shared_cores: Option<Cores>,
+    withheld_share: Option<f32>,
 }
 
 /// Read `reading` at true time `at`, and has run at `rate` since.
@@ -154,6 +155,15 @@ impl Process {
     /// From now on it says that it runs on these. That does not slow it.
     pub fn claim_cores(&self, cores: Cores) {
         self.0.state.lock().shared_cores = Some(cores);
+    }
+
+    /// Has the process say that its host withholds this share of its processor time. It is no slower for that.
+    pub fn claim_withheld_share(&self, share: f32) {
+        self.0.state.lock().withheld_share = Some(share);
+    }
+
+    pub(super) fn claimed_withheld_share(&self) -> Option<f32> {
+        self.0.state.lock().withheld_share
     }
 
     pub(super) fn claimed_cores(&self) -> Option<Cores> {

@@ -278,3 +278,25 @@ fn a_client_behind_a_relay_does_not_wait_for_a_dismissed_proxy() {
         assert_eq!(generation(story).id(), before.id(), "there was a recovery");
     });
 }
+
+#[test]
+fn roles_go_to_the_spares_whose_hosts_withhold_least() {
+    stage(with_pipeline(24), async |cluster, story| {
+        let before = generation(story);
+        let is_spare = |it: &Rc<Machine>| before.processes().all(|role| role.machine != it.name);
+        let spares = Vec::from_iter(cluster.machines().into_iter().skip(6).filter(is_spare));
+        let (quick, slow) = spares.split_at(2);
+        let resolver = machine_at(cluster, &before.resolvers[1].process.address);
+        slow.iter().chain([&resolver]).for_each(|it| it.processes()[0].claim_withheld_share(0.5));
+        Counting::through(cluster, cluster.sleep(5 * SECOND)).await;
+        let moved = generation(story);
+        assert_eq!(moved.id(), before.id(), "there was a recovery");
+        assert_eq!(losers(&before, &moved), [resolver.nodes[0].address.clone()]);
+
+        cluster.take_down(&machine_at(cluster, &before.sequencer.address).nodes[0]);
+        cluster.sleep(SECOND).await;
+        let after = generation(story);
+        let newcomers = [&after.sequencer, &after.resolvers[1].process];
+        assert!(newcomers.iter().all(|new| quick.iter().any(|it| it.name == new.machine)));
+    });
+}
