@@ -456,7 +456,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [client-outlives-undone-run](client-outlives-undone-run.md) | A client of a run that was undone is refused, and told to restart | fixed |
 | [erased-clone-takes-logs](erased-clone-takes-logs.md) | A node that runs on a copy of a running node's folder is kept free of roles and shards | fixed |
 | [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
-| [retired-coordinators-revive](retired-coordinators-revive.md) | Retired coordinators and one old disk bring back an earlier state. It now stops when it meets the later one, but serves until then | open |
+| [retired-coordinators-revive](retired-coordinators-revive.md) | Retired coordinators and one old disk brought back an earlier state. A start with an empty coordinator now needs an operator's word | fixed |
 | [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | no fix is possible |
 | [misdialled-seed-stays](misdialled-seed-stays.md) | A new node whose seeds' names led to itself for a moment never joined | fixed |
 | [abandoned-restore-serves-half](abandoned-restore-serves-half.md) | `restore --abandon` unlocked keys that were half written | fixed |

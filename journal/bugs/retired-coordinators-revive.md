@@ -1,6 +1,6 @@
 # retired-coordinators-revive
 
-**As it stands:** open in part. Retired coordinators that boot within reach of their successors join them, and a run that they have revived stops when it meets the later one. While all successors are off or cut off, it still serves, and no node can know better.
+**As it stands:** fixed, by a weaker promise. A start that must count on a coordinator with an empty disk waits for `ledgerline confirm-start`. If that word is wrong, retired coordinators still join successors that are in reach, and a run that they have revived stops when it meets the later one.
 
 **How it showed.** An independent test on real processes let m1 and m2 die, and excluded and erased m3 and m4. The cluster went on with m5 to m9. After a power cut, m1 to m5 booted first, and m5 had an old disk. They served a value from before a confirmed write, and took commits. The two clusters then ran side by side for good, in touch, and both "Healthy".
 
@@ -27,6 +27,15 @@ Take a second history. It is the same until the moment when m5's old disk was la
 
 In both histories they have the same disks and the same cluster file, and hear only from each other. So they act alike. In the second, two disks were lost, and the cluster has promised to serve. Hence it serves in the first, until a message comes from m6 to m9, and no wait is long enough for that. More seeds would not help: a silent seed may be a machine that is gone, or not yet there. Only a weaker promise would, by which a power cut with one empty disk needs an operator.
 
+## The operator's word
+
+We took that promise, since a wait can be ended and a lost commit cannot be had back. A coordinator that has no majority of voters to catch up from counts on a blank member only after `confirm-start` (`Coordinator::confirm_start`).
+One blank member is enough for that: with two old disks, it makes the three that chose the successors. A folder of another run needs no word, since no retirement explains it, and it counts among the two bad disks.
+
+The word is kept in memory, for one epoch, and only by a member that has yet to catch up. So it cannot be given ahead of time, and if all restart before they have gone on, `status` asks again.
+
+**Not taken.** `declare-lost` of the blank machine needs no new command. But it also gives up that machine's vote, log and copies, while it runs.
+
 ## Three smaller gaps, now closed
 
 - **The stop was not stored,** so the stopped nodes served again after a power cut of their own. A node now keeps the later cluster state in the files `overtaken.0` and `overtaken.1`, and starts stopped.
@@ -47,8 +56,6 @@ To stop both would let any such copy stop the cluster. Up to the unconfirmed bat
 **Before `upgrade finalize`.** A cluster state of version 11 must be readable by the last release, and has no room for runs. So a revived run is not recognised then. And a copy that was started then has no mark, and can later pass for the later cluster if three
 of its coordinators come within reach. That stops the original, which erases nothing. A random id that is drawn at the upgrade could tell them apart, and was not tried.
 
-**Cost.** A cold start with an empty or stray coordinator's disk takes 2.5 s longer. What a revived run has confirmed stays only in its folders. Coordinators go on dialling retired addresses.
+**Cost.** A cold start with an empty coordinator's disk needs an operator, and one with a stray disk takes 2.5 s longer. In a cluster of three or four, so does a restart of two machines of which one is empty. What a revived run has confirmed stays only in its folders. Coordinators go on dialling retired addresses.
 
-**Tests.** The stories in `retired_coordinators.rs`, of which the last is expected to fail, the unit tests in `cluster_state/runs.rs`, which alone cover two runs from one generation, and the mutants `run-revived-*`.
-
-The first script now passes, but only because its successors boot three seconds late, about when the wait ends. With ten seconds, the founders served the old value until then. They then stopped, `status` said why, and new clients read the confirmed one.
+**Tests.** The stories in `retired_coordinators.rs`, of which `retired_coordinators_do_not_serve_while_all_their_successors_are_off` failed before, the unit tests in `cluster_state/runs.rs`, which alone cover two runs from one generation, and the mutants `run-revived-*`.

@@ -7,7 +7,8 @@
 //! - a majority made of caught-up others, which meets every majority that it was ever part of, or
 //! - every other member, if fewer than three of all are *blank* or declared lost. A chosen cluster state
 //!   was on three disks, and at most two go bad. An old disk cannot be told from a good one, but an
-//!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`.
+//!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`. A blank one may also
+//!   have been retired, so the [coordinator](super::Coordinator::confirm_start) counts on it only on an operator's word.
 //!
 //! Disks heal, so only those that are bad at one moment count. Every member must therefore answer twice in one
 //! boot, the second time after all have answered once. Between those rounds they all had the disks that answer.

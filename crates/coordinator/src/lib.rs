@@ -43,7 +43,8 @@ const MOVED_WAIT: Duration = Duration::from_secs(1);
 /// How long a question from a later run waits for this node to believe in that run.
 const PROOF_WAIT: Duration = Duration::from_millis(300);
 /// Blank members may have been retired and erased. In this time a node that has started asks its seeds and old role
-/// holders, and a controller of later coordinators tells the seeds: see `node::membership`.
+/// holders, and a controller of later coordinators tells the seeds: see `node::membership`. So a mistaken
+/// [confirmation](Coordinator::confirm_start) does no harm while those run.
 const SUCCESSORS_WAIT: Duration = Duration::from_millis(2500);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
 const TELL_TENURES_EVERY: Duration = Duration::from_secs(1);
@@ -67,6 +68,8 @@ pub struct Coordinator {
     last_candidates: RefCell<[Option<Machine>; COPIES - 1]>,
     /// Where members' disks have last said that they are, if not at a member's address.
     moved: RefCell<BTreeMap<NodeId, Process>>,
+    /// The epoch that an operator has said to be the last, until this member has caught up.
+    confirmed_epoch: Cell<Option<u64>>,
 }
 
 /// Whom a coordinator that is catching up has asked.
@@ -100,6 +103,7 @@ impl Coordinator {
             tasks,
             last_candidates: RefCell::default(),
             moved: RefCell::default(),
+            confirmed_epoch: Cell::new(None),
             acceptor: RefCell::new(acceptor),
             is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
             may_have_lost_register: has_lost_identity || was_member,
@@ -126,6 +130,17 @@ impl Coordinator {
         let acceptor = acceptor.as_mut()?;
         let is_own = self.host.rpc.founding() == Some(acceptor.register.appointment.founding.id);
         is_own.then(|| (acceptor.coordinators().epoch, acceptor.answer(&Question::Inspect)))
+    }
+
+    /// Takes an operator's word that no later coordinators exist. Says whether this member has yet to catch up.
+    ///
+    /// A member that was retired may be erased, and its answer is then that of one whose disk has failed. Beside one old
+    /// disk, two such answers show no trace of the later coordinators, and no node can know better.
+    pub fn confirm_start(&self) -> bool {
+        let acceptor = self.acceptor.borrow();
+        let epoch = acceptor.as_ref().filter(|it| !it.caught_up).map(|it| it.coordinators().epoch);
+        self.confirmed_epoch.set(epoch);
+        epoch.is_some()
     }
 
     /// Keeps at most one address for each member.
@@ -353,11 +368,20 @@ impl Coordinator {
     }
 
     /// Whether it is too early to catch up from these `answers`, since the epoch may be over without a trace in them.
-    fn awaits_successors(&self, acceptor: &Acceptor, answers: &[(usize, Answer)]) -> bool {
+    /// As many as `strays` of the blank ones stand for folders of another run, which no retirement explains.
+    fn awaits_successors(
+        &self,
+        acceptor: &Acceptor,
+        answers: &[(usize, Answer)],
+        strays: usize,
+    ) -> bool {
         let voters = answers.iter().filter(|(_, answer)| answer.caught_up).count();
-        self.host.runtime.now() - self.started < SUCCESSORS_WAIT
-            && voters < acceptor.coordinators().majority()
-            && (acceptor.register.is_blank || answers.iter().any(|(_, answer)| answer.is_blank))
+        let blank = answers.iter().filter(|(_, answer)| answer.is_blank).count()
+            + usize::from(acceptor.register.is_blank);
+        let is_early = self.host.runtime.now() - self.started < SUCCESSORS_WAIT;
+        let is_confirmed = self.confirmed_epoch.get() == Some(acceptor.coordinators().epoch);
+        voters < acceptor.coordinators().majority()
+            && (blank > 0 && is_early || blank > strays && !is_confirmed)
     }
 
     /// Asks the other members once. See [`Acceptor::take_seat`] for the boots.
@@ -382,16 +406,18 @@ impl Coordinator {
             (Asked::Moved(disk, process), reply)
         });
         let mut replies = stream::select(in_place, FuturesUnordered::from_iter(elsewhere));
+        let mut strays = 0;
         loop {
             let mut unconfirmed = None;
             let caught_up = self.with_acceptor(cluster_state, |acceptor| {
-                if !self.awaits_successors(acceptor, &round.answers) {
+                if !self.awaits_successors(acceptor, &round.answers, strays) {
                     let now = self.host.runtime.unix_time().as_millis() as u64;
                     unconfirmed = acceptor.take_seat(&round, now);
                 }
                 acceptor.caught_up
             });
             if caught_up == Some(true) {
+                self.confirmed_epoch.set(None);
                 probe("coordinator: caught up after a restart");
                 tracing::info!("coordinator has caught up, and votes again");
                 return None;
@@ -403,6 +429,7 @@ impl Coordinator {
                 Some((Asked::Member(place), Ok(CoordinatorReply::Superseded(other))))
                     if self.host.descent(&other) == Descent::Diverged =>
                 {
+                    strays += 1;
                     round.answers.push((place, Answer::blank(cluster_state.clone())));
                 }
                 Some((Asked::Member(place), Ok(CoordinatorReply::Answer(answer)))) => {

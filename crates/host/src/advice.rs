@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Address, ClusterState, Process, limits::COPIES, shard_map::Replica};
+use ledgerline_protocol::{
+    Address, ClusterState, Process, limits::COPIES, shard_map::Replica, status::Status,
+};
 
 pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     format!(
@@ -38,6 +40,17 @@ pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process], foreign: &[&Proce
          and first says what may be lost",
         causes.collect::<String>(),
         silent.len() + blank.len() + foreign.len() + 1 - COPIES
+    )
+}
+
+/// For coordinators with empty disks, while too few others can vote to show that they were not retired.
+pub fn on_blank_coordinators(blank: &[&Process]) -> String {
+    format!(
+        "an operator, since coordinators are back with an empty disk: {}. If such a machine was \
+         excluded, later coordinators may have the newest state: start all the cluster's machines. \
+         If its disk was lost, run `{}`",
+        names(blank),
+        Status::CONFIRM_START
     )
 }
 

@@ -471,6 +471,8 @@ impl Status {
     /// What a coordinator waits for if the others no longer answer it. It cannot tell what they need.
     pub const DECLARED_LOST: &str =
         "the other coordinators to elect a controller, since this one was declared lost";
+    /// The command that [`Self::waiting_for`] names if a start must count on a coordinator with an empty disk.
+    pub const CONFIRM_START: &str = "ledgerline confirm-start";
     /// What the cluster waits for if it can serve no key, and no command can give any up.
     pub const NO_SHARD_MAP: &str = "one of the storage servers that hold the shard map";
 }

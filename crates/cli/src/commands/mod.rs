@@ -6,6 +6,7 @@ mod bench;
 mod changes;
 mod check;
 mod completions;
+mod confirm_start;
 mod consent;
 mod console;
 mod declare_lost;
@@ -109,6 +110,8 @@ pub enum Command {
     Upgrade(upgrade::Upgrade),
     /// Let a cluster stop waiting for a machine whose disks are gone for good
     DeclareLost(declare_lost::DeclareLost),
+    /// Let a cluster start after a power cut in which a coordinator has lost its disk
+    ConfirmStart(confirm_start::ConfirmStart),
     /// Let a cluster start again after its nodes have changed addresses
     Readdress(refound::Readdress),
     /// Go on from what is left after three machines have lost their disks. May lose data
@@ -157,6 +160,7 @@ impl Command {
             Self::Configure(command) => block_on(command.run()),
             Self::Upgrade(command) => block_on(command.run()),
             Self::DeclareLost(command) => block_on(command.run()),
+            Self::ConfirmStart(command) => block_on(command.run()),
             Self::Readdress(command) => block_on(command.run()),
             Self::ForceRecover(command) => block_on(command.run()),
             Self::History(command) => block_on(command.run()),

@@ -17,8 +17,8 @@ pub use self::{
     liveness::{Liveness, Plan, Verdicts, dial_all},
     refounding::Refounding,
     requests::{
-        AdminError, configure, found, machines_of_seeds, metrics, newest_view, send_change,
-        settled_status, status,
+        AdminError, configure, confirm_start, found, machines_of_seeds, metrics, newest_view,
+        send_change, settled_status, status,
     },
     salvage::{Load, Loaded, SetAsideLog, SetAsideStore},
     standby::{Attachment, Detached, SiteAdmin, StandbyStatus},

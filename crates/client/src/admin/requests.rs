@@ -12,7 +12,10 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         Call, ForAnyNode,
-        control::{Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Learn},
+        control::{
+            Configure, ConfirmStart, DeclareLost, FollowView, GetMetrics, GetStatus, Identify,
+            Learn,
+        },
     },
     metrics::NodeMetrics,
     spread,
@@ -177,6 +180,16 @@ pub(super) async fn declare_lost(
 ) -> Result<usize, AdminError> {
     let (nodes, request) = (known_nodes(rpc, cluster).await, DeclareLost(machine));
     any_success(join_all(nodes.iter().map(|node| call(rpc, node, &request))).await)
+}
+
+/// Tells the coordinators that those with empty disks have lost them, and were not retired. Returns how many of
+/// them were waiting to vote.
+pub async fn confirm_start(rpc: &Rpc, cluster: &ClusterFile) -> Result<usize, AdminError> {
+    let view = newest_view(rpc, cluster).await?;
+    let members = view.cluster_state.coordinators.addresses();
+    let replies = join_all(members.map(|member| call(rpc, member, &ConfirmStart))).await;
+    let waiting = replies.iter().filter(|reply| **reply == Ok(true)).count();
+    any_success(replies).map(|_| waiting)
 }
 
 pub(super) async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {

@@ -102,6 +102,11 @@ pub enum RunEvidence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclareLost(pub Machine);
 
+/// To every coordinator: the members with empty disks have lost them, and were not retired. So no later coordinators
+/// exist. The reply says whether this one has yet to catch up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmStart;
+
 /// The coordinators and logs of one cluster state that an operator has declared lost.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Declarations {

@@ -128,7 +128,7 @@ macro_rules! requests {
     };
 }
 
-// A node routes by these ranges: 30 to 36 to its proxy, 38 to 49 sequencer, 53 to 69 log, 70 and up storage.
+// A node routes by these ranges: 30 to 36 to its proxy, 38 to 49 sequencer, 53 to 69 log, 70 to 99 storage.
 // The RPC layer keeps 0 for itself.
 requests! {
     1  Client   Stream control::FollowView => crate::View;
@@ -217,4 +217,6 @@ requests! {
     92 Client   Call   snapshots::LocateSnapshot => Vec<crate::KeyRange>;
     93 Client   Call   snapshots::ReadSnapshot => Result<storage::Rows, storage::ReadError>;
     94 Operator Call   snapshots::ReadBackSnapshot => Result<Option<crate::Key>, storage::ReadError>;
+
+    100 Operator Call  control::ConfirmStart => bool;
 }

@@ -149,6 +149,10 @@ impl Node {
             }
         }
         let (count, needed) = (members.len(), cluster_state.coordinators.votes_needed());
+        let needs_word =
+            !blank.is_empty() && voters + substitutes < cluster_state.coordinators.majority();
+        let is_all_heard =
+            [&silent, &mute, &foreign].iter().all(|it| it.is_empty()) && in_other_runs.is_empty();
         if voters + substitutes == count {
             voters = count;
         }
@@ -203,6 +207,13 @@ impl Node {
                  one is back at another address, run `ledgerline readdress` with that address",
                 advice::start_or_declare_lost(&silent)
             )
+        };
+        let reason = match needs_word && !status.is_quorum_lost {
+            true if is_all_heard => advice::on_blank_coordinators(&blank),
+            true => {
+                format!("{reason}. It also waits for {}", advice::on_blank_coordinators(&blank))
+            }
+            false => reason,
         };
         status.waiting_for = Some(reason + &refusal.unwrap_or_default());
         status.generation = cluster_state.ordinal();

@@ -14,9 +14,10 @@ use ledgerline_protocol::{
         backup::{ReadClock, RunTask},
         changes::{FollowChanges, HoldChanges},
         control::{
-            AskAboutRun, Complain, Configure, DeclareLost, ExchangeStandings, FindController,
-            FollowView, GetFounding, GetMetrics, GetStatus, Heartbeat, Identify, Identity, Learn,
-            Padding, Probe, ReportDistribution, Seek, StillAlive, Survey, TimeSample,
+            AskAboutRun, Complain, Configure, ConfirmStart, DeclareLost, ExchangeStandings,
+            FindController, FollowView, GetFounding, GetMetrics, GetStatus, Heartbeat, Identify,
+            Identity, Learn, Padding, Probe, ReportDistribution, Seek, StillAlive, Survey,
+            TimeSample,
         },
         coordinator::{AskCoordinator, Question},
         log::{ReadDropped, Seal},
@@ -57,7 +58,7 @@ impl Node {
             }
             // Only a caller that names no founding gets this far.
             DeclareLost::TAG | 20.. if self.host.rpc.cluster_identity().is_stopped() => None,
-            70.. => {
+            70..100 => {
                 self.storage.handle(incoming);
                 Some(())
             }
@@ -100,6 +101,9 @@ impl Node {
             AskCoordinator::TAG => {
                 incoming.call().map(|(ask, reply)| self.coordinator.on_ask(ask, reply))
             }
+            ConfirmStart::TAG => incoming
+                .call()
+                .map(|(ConfirmStart, reply)| reply.send(&self.coordinator.confirm_start())),
             Heartbeat::TAG | Complain::TAG | Configure::TAG | ReportDistribution::TAG => {
                 self.route_to_controller(incoming)
             }
