@@ -29,6 +29,8 @@ pub const STATUS_LAG: Duration = Duration::from_millis(1500);
 pub struct Operator {
     pub machine: MachineId,
     pub database: Database,
+    /// Whether to confirm a start whenever the status asks for that, even if the empty machines were retired.
+    pub confirms_starts: Cell<bool>,
     cluster: Rc<Cluster>,
     /// The last answer to a request for status, and when that request was made.
     latest: RefCell<(Duration, Result<Status, String>)>,
@@ -45,6 +47,7 @@ impl Operator {
         Rc::new(Self {
             machine,
             database: cluster.connect(&cluster.director, machine, Trust::Operator),
+            confirms_starts: Cell::new(true),
             cluster: cluster.clone(),
             last_whole: Cell::new(None),
             latest: RefCell::new((Duration::ZERO, Err("status was never asked for".into()))),
@@ -68,7 +71,7 @@ impl Operator {
         result.is_ok()
     }
 
-    /// Follows the status, and declares a destroyed machine lost when the status asks for that,
+    /// Follows the status, and confirms a start or declares a destroyed machine lost when the status asks for that,
     /// but only if the cluster has an excuse: help would hide a stall.
     pub async fn keep_watch(self: Rc<Self>) {
         loop {
@@ -83,6 +86,13 @@ impl Operator {
             };
             if self.with_status(is_whole) == Some(true) && self.complaint().is_none() {
                 self.last_whole.set(Some(asked.saturating_sub(STATUS_LAG)));
+            }
+            if self.confirms_starts.get()
+                && self.may_need_help()
+                && waiting_for.as_ref().is_some_and(|text| text.contains(Status::CONFIRM_START))
+            {
+                let told = admin::confirm_start(self.database.rpc(), &file).await;
+                tracing::info!(waiting_for, ?told, "confirmed a start");
             }
             for machine in self.cluster.destroyed_machines() {
                 if machine.is_destroyed()

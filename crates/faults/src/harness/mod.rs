@@ -149,7 +149,8 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         TIME_LIMIT,
     ))?;
 
-    let mut rig = Rig { cluster: &mut cluster, recorder: &recorder, runtime, rng, status: None };
+    let (status, stopped) = Default::default();
+    let mut rig = Rig { cluster: &mut cluster, recorder: &recorder, runtime, rng, status, stopped };
     if settings.backup {
         backup::start(&mut rig)?;
     }

@@ -1,6 +1,8 @@
 //! A cluster under load, and the steps that faults are made of. Each step goes into the history.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -21,6 +23,8 @@ use crate::record::Recorder;
 pub const HEALING_TIME_LIMIT: Duration = Duration::from_secs(180);
 /// How long commits may pause, whatever two machines do.
 const GAP_MAX: Duration = Duration::from_secs(10);
+/// With fewer machines stopped, the cluster gets no help from an operator.
+const STOPPED_IN_POWER_CUT: usize = 3;
 const ROLES: [&str; 9] = [
     "coordinator",
     "controller",
@@ -52,6 +56,8 @@ pub struct Rig<'a> {
     pub rng: SmallRng,
     /// From the last time that the cluster was whole.
     pub status: Option<Status>,
+    /// The machines that have been stopped since then.
+    pub stopped: BTreeSet<usize>,
 }
 
 impl Rig<'_> {
@@ -106,6 +112,7 @@ impl Rig<'_> {
     pub fn kill(&mut self, machines: &[usize]) {
         machines.iter().for_each(|&machine| self.cluster.machines[machine].signal(Signal::KILL));
         self.note(format!("kill {machines:?}"));
+        self.stopped.extend(machines);
         machines.iter().for_each(|&machine| self.cluster.machines[machine].kill());
     }
 
@@ -132,6 +139,7 @@ impl Rig<'_> {
         machines.iter().try_for_each(|&machine| self.cluster.machines[machine].freeze())?;
         machines.iter().try_for_each(|&machine| self.cluster.machines[machine].disk.cut_power())?;
         self.note(format!("cut the power of {machines:?}"));
+        self.stopped.extend(machines);
         for &machine in machines {
             self.cluster.machines[machine].kill();
             self.cluster.machines[machine].disk.remount()?;
@@ -182,8 +190,28 @@ impl Rig<'_> {
     }
 
     pub fn demand_service(&mut self, promise: Promise, occasion: &str) -> Result<()> {
-        let served = self.runtime.block_on(self.recorder.demand_service(promise, occasion));
+        let is_over = AtomicBool::new(false);
+        let served = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) && self.stopped.len() >= STOPPED_IN_POWER_CUT
+                {
+                    self.confirm_start_if_asked();
+                    sleep(Duration::from_millis(100));
+                }
+            });
+            let served = self.runtime.block_on(self.recorder.demand_service(promise, occasion));
+            is_over.store(true, Ordering::Relaxed);
+            served
+        });
         self.expect(served, occasion)
+    }
+
+    /// Within the time that the cluster has to serve again.
+    fn confirm_start_if_asked(&self) {
+        if self.cluster.status_text().contains("ledgerline confirm-start") {
+            let said = self.cluster.command(&["confirm-start", "--yes"]);
+            self.note(format!("ledgerline confirm-start: {}", said.map_or("failed", |_| "done")));
+        }
     }
 
     pub fn demand_reads(&mut self, occasion: &str) -> Result<()> {
@@ -226,6 +254,7 @@ impl Rig<'_> {
             self.restart_exited()?;
             self.status = self.cluster.status().filter(|status| self.is_whole(status));
             if self.status.is_some() {
+                self.stopped.clear();
                 return Ok(());
             }
             sleep(Duration::from_millis(200));

@@ -5,10 +5,10 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use ledgerline_client::{Database, Error};
+use ledgerline_client::{Database, Error, admin};
 use ledgerline_protocol::{
     messages::control::{Configure, GetStatus},
-    status::NodeClass,
+    status::{NodeClass, Status},
 };
 
 use ledgerline_sim::{
@@ -221,14 +221,40 @@ fn two_folders_of_later_coordinators_do_not_stop_a_cluster_that_was_put_back() {
     });
 }
 
-/// Known issue: retired-coordinators-revive. No machine that runs has a trace of the later coordinators.
+/// No machine that runs has a trace of the later coordinators.
 #[test]
-#[should_panic(expected = "the retired coordinators serve")]
 fn retired_coordinators_do_not_serve_while_all_their_successors_are_off() {
     stage_at_length(Scenario::calm(5), async |cluster, story| {
+        story.operator.confirms_starts.set(false);
         boot_founders(cluster, &with_two_erased(retire_founders(cluster, story, 4).await)).await;
         let database = application(cluster);
         let read = story.within(10 * SECOND, "serve", database.run(|tx| tx.get("k"))).await;
         assert!(!matches!(read, Ok(Ok(_))), "the retired coordinators serve");
+        let said = waiting_for(cluster, story).await;
+        assert!(said.contains("start all the cluster's machines"), "{said}");
+        cluster.nodes()[5..].iter().for_each(|node| start(cluster, node));
+        cluster.sleep(10 * SECOND).await;
+        expect(cluster, story, "new").await;
+    });
+}
+
+#[test]
+fn three_restarts_with_an_empty_coordinator_wait_for_a_word_that_cannot_be_given_ahead() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        story.operator.confirms_starts.set(false);
+        let (rpc, file) = (story.operator.database.rpc(), cluster.file());
+        set(&application(cluster), "kept").await;
+        assert_eq!(admin::confirm_start(rpc, &file).await, Ok(0));
+        let (nodes, machines) = (cluster.nodes(), cluster.machines());
+        nodes[..3].iter().for_each(|node| cluster.take_down(node));
+        nodes[0].drive.borrow_mut().restore(&DiskImage::default());
+        nodes[..3].iter().for_each(|node| start(cluster, node));
+        cluster.sleep(20 * SECOND).await;
+        let said = waiting_for(cluster, story).await;
+        assert!(said.contains(Status::CONFIRM_START), "{said}");
+        assert!(said.contains(machines[0].name.as_str()), "{said}");
+        assert_eq!(admin::confirm_start(rpc, &file).await, Ok(3));
+        cluster.sleep(5 * SECOND).await;
+        expect(cluster, story, "kept").await;
     });
 }
