@@ -8,9 +8,10 @@
 The revived run's owners then vouched for the rows, and the gate let them go.
 
 **Fix.** Storage reads its first assignment only once a controller has admitted the node. A controller of another run refuses it.
+Such a node also erased its copies of snapshots, of which the other run has no record. It now believes that one has ended only while it has a controller.
 
 **Cost.** A node that restarts while no controller can be elected serves what it has, but neither copies nor drops a shard until there is one.
 
-**Left.** Requests to proxies still name no run. A node that keeps running could be misled likewise, if its cluster stays without a controller while its proxy's machine joins a revived run and becomes the proxy there.
+**Left.** Requests to proxies still name no run. A node that keeps running could be misled likewise, if its cluster stays without a controller while its proxy's machine joins a revived run and becomes the proxy there. So could one that boots with a quarantined store, about that store.
 
-**Tests.** That story, which failed without the fix, and the mutant `run-revived-assigns`.
+**Tests.** That story, and `a_node_that_boots_beside_another_run_erases_no_shard_and_no_snapshot`, which stages it on every seed. The mutants are `run-revived-assigns` and `run-revived-ends-snapshots`.

@@ -207,7 +207,10 @@ impl SavedSnapshots {
             }
             database.run(async |tx| snapshot_records::readable(&tx).await).await
         };
+        // Without a controller, the records may come from another run of the cluster, which never had these snapshots.
+        let is_of_own_run = self.host.controller.read(Option::is_some);
         let readable = runtime.timeout(REVIEW_TIMEOUT, asking).await.ok().and_then(Result::ok);
+        let readable = readable.filter(|_| is_of_own_run);
         for (id, saved) in known {
             let (readable, is_given_up) = (readable.as_deref(), given_up == Some(id));
             let _custody = self.custody.lock().await;

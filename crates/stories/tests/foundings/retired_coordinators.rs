@@ -5,10 +5,10 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use ledgerline_client::{Database, Error, admin};
+use ledgerline_client::{Database, Error, KeyRange, admin};
 use ledgerline_protocol::{
     messages::control::{Configure, GetStatus},
-    status::{NodeClass, Status},
+    status::{NodeClass, NodeStatus, Role, Status},
 };
 
 use ledgerline_sim::{
@@ -206,6 +206,43 @@ fn a_revived_controller_does_not_turn_away_its_successors_as_they_boot_one_by_on
         stage_at_length_on(seed, Scenario::calm(5), incident)
     });
     assert!(PLAYED.load(Ordering::Relaxed), "that founder was never elected");
+}
+
+/// The last founder is a coordinator of both runs, so a successor asks it for read versions.
+#[test]
+fn a_node_that_boots_beside_another_run_erases_no_shard_and_no_snapshot() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let folders = with_two_erased(retire_founders(cluster, story, 4).await);
+        story.operator.database.create_snapshot("s", KeyRange::USER, 3600 * SECOND).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        boot_founders(cluster, &folders).await;
+        let nodes = cluster.nodes();
+        // A node answers no request for a later generation than its own.
+        for founder in &nodes[..5] {
+            cluster.take_down(founder);
+            cluster.sleep(2 * SECOND).await;
+            start(cluster, founder);
+            cluster.sleep(5 * SECOND).await;
+        }
+        assert!(story.operator.configure(Configure::Proxies(Some(5))).await);
+        let is_proxy = |node: &NodeStatus| {
+            node.info.process.address == nodes[4].address && node.roles.contains(&Role::Proxy)
+        };
+        while !status(story).await.nodes.iter().any(is_proxy) {
+            cluster.sleep(SECOND).await;
+        }
+        for successor in &nodes[5..] {
+            start(cluster, successor);
+            cluster.sleep(10 * SECOND).await;
+            cluster.take_down(successor);
+        }
+        nodes[5..].iter().for_each(|node| start(cluster, node));
+        cluster.sleep(10 * SECOND).await;
+        expect(cluster, story, "new").await;
+        let snapshot = application(cluster).snapshot("s").await.unwrap();
+        let read = story.within(20 * SECOND, "keep a snapshot", snapshot.begin().get("k")).await;
+        assert_eq!(read, Ok(Ok(Some("new".into()))), "the snapshot is gone");
+    });
 }
 
 #[test]
