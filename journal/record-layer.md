@@ -63,3 +63,28 @@ The reader says how deep the stores lie, since a key alone does not show where a
 ## Left out
 
 Tombstones are never removed. A device that is between two pages of its first sync has a cursor older than any horizon, and its arguments do not say when it began.
+
+## Costs
+
+Quillbox's save has 13.5 mutations, for 14.3 at eca5f8b1, and its sync one read fewer (`quillbox_has_the_shape_of_the_job`, and `a_sync_that_catches_up_takes_one_read_and_an_edit_writes_no_row_since`).
+Its CPU has not been compared: on the machine that we had, like runs differed by half.
+
+`ledgerline-bench layers --nodes 3 --round-trip 0`, in memory, on that overloaded machine, in one run. It shows only that nothing grows with the size.
+
+| µs for each | 1,000 | 10,000 | 100,000 |
+|---|---|---|---|
+| save, 100 at once | 85 | 40 | 32 |
+| the same, unique | 113 | 37 | 57 |
+| the same, with totals and a feed | 332 | 65 | 55 |
+| save and load, up to 10,000 in one transaction | 75 | 67 | 115 |
+| entry, in pages of 100 | 27 | 15 | 7 |
+| call of `total` | 212 | 193 | 176 |
+| record that `next_changes` gives | 8 | 7 | 9 |
+| record of a build | 49 | 21 | 50 |
+| build after one older save | 3,978 | 2,097 | 2,966 |
+| expired record | 46 | 21 | 55 |
+| job pushed, in a queue of a tenth of the size | 115 | 20 | 93 |
+| job taken and acknowledged, by 16 workers | 473 | 311 | 674 |
+| the same, 25 at once | 185 | 53 | 78 |
+| kB uploaded | 24 | 8 | 10 |
+| kB downloaded | 1.8 | 0.8 | 1.1 |

@@ -631,6 +631,18 @@ fn a_save_that_is_never_committed_vouches_for_nothing() {
 }
 
 #[test]
+fn a_client_that_has_compared_an_index_notices_another_releases_reindex() {
+    run(async |store| {
+        let old = Texts::with(&store, &[]).await;
+        let new = old.next_release();
+        new.save(0, "Milk").await;
+        assert_eq!(new.count("milk").await, Some(1));
+        old.reindex(99).await;
+        assert_eq!(new.count("milk").await, None);
+    });
+}
+
+#[test]
 fn a_transaction_learns_nothing_from_a_query_at_a_later_version() {
     run(async |store| {
         let (new, tx) = (Texts::with(&store, &["Milk"]).await.next_release(), begin(&store));

@@ -14,7 +14,7 @@ use ledgerline_layers::{
     tuple::{Element, pack, unpack},
 };
 
-use super::{cases::Texts, run};
+use super::run;
 
 const BY_FOLDER: IndexId = 0;
 const BY_FOLDER_AND_SIZE: IndexId = 300;
@@ -254,17 +254,5 @@ fn no_slow_or_abandoned_transaction_makes_a_client_lose_track_of_such_a_record()
         assert_eq!(count(&abandoned).await, 2);
         assert_eq!(count(&slow).await, 2);
         assert_eq!(count(&store.begin()).await, 3);
-    });
-}
-
-#[test]
-fn a_client_that_has_compared_an_index_notices_another_releases_reindex() {
-    run(async |store| {
-        let old = Texts::with(&store, &[]).await;
-        let new = old.next_release();
-        new.save(0, "Milk").await;
-        assert_eq!(new.count("milk").await, Some(1));
-        store.transact(async |tx| old.1.reindex(tx, None, 99).await).await.unwrap();
-        assert_eq!(new.count("milk").await, None);
     });
 }
