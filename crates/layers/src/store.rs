@@ -194,6 +194,17 @@ pub trait Transaction {
         let rows = self.scan(Scan::of(KeyRange::single(&key)).snapshot());
         async { Ok(Some(rows.await?.pop().map(|(_, value)| value))) }
     }
+    /// Whether this attempt may have cleared `key` since it wrote it. The default finds out by a read, which may be
+    /// unreadable. A store in which that fails the commit, as FoundationDB's C API does, must tell otherwise.
+    fn may_have_cleared(&self, key: Vec<u8>) -> impl Future<Output = Result<bool>> {
+        let value = self.get(key);
+        async {
+            match value.await {
+                Err(error) if error.is_unreadable() => Ok(false),
+                value => Ok(value?.is_none()),
+            }
+        }
+    }
     /// A store that keeps no record of restores reports none.
     fn continuity(
         &self,

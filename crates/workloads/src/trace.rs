@@ -199,6 +199,10 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         self.read(self.inner.get_if_allowed(key))
     }
 
+    fn may_have_cleared(&self, key: Vec<u8>) -> impl Future<Output = Result<bool>> {
+        self.inner.may_have_cleared(key)
+    }
+
     fn continuity(
         &self,
         range: &KeyRange,

@@ -203,11 +203,9 @@ impl<R> RecordStore<R> {
             })
         };
         if let Some(written) = written()? {
-            // No store shows a row that awaits its stamp. If there is none, the program has cleared it since.
-            return match Box::pin(transaction.get(key)).await {
-                Ok(None) => Err(ClientError::Unreadable.into()),
-                Err(error) if !error.is_unreadable() => Err(error),
-                _ => Ok(written),
+            return match Box::pin(transaction.may_have_cleared(key)).await? {
+                true => Err(ClientError::Unreadable.into()),
+                false => Ok(written),
             };
         }
         let Some(first) = transaction.get(key.clone()).await? else { return Ok(Stored::default()) };

@@ -112,6 +112,7 @@ impl Store for ForeignStore {
             read_version: RefCell::default(),
             serials_taken: Cell::new(0),
             claims: RefCell::default(),
+            cleared: RefCell::default(),
             restores: self.restores.clone(),
             index_checks: self.index_checks.clone(),
         }
@@ -131,6 +132,8 @@ pub struct ForeignTransaction {
     read_version: RefCell<Option<Rc<Pending>>>,
     serials_taken: Cell<u64>,
     claims: RefCell<Claims>,
+    /// The ranges that this attempt has cleared.
+    cleared: RefCell<Vec<KeyRange>>,
     restores: Arc<Restores>,
     index_checks: Arc<IndexChecks>,
 }
@@ -295,6 +298,10 @@ impl Transaction for ForeignTransaction {
         Ok(rows)
     }
 
+    async fn may_have_cleared(&self, key: Vec<u8>) -> Result<bool> {
+        Ok(self.cleared.borrow().iter().any(|range| range.contains(&key)))
+    }
+
     async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
         Ok(self.history(range, since).await?.0)
     }
@@ -317,6 +324,7 @@ impl Transaction for ForeignTransaction {
 
     fn clear_range(&self, range: KeyRange) {
         call!(self.transaction_clear_range(bytes range.begin, bytes range.end));
+        self.cleared.borrow_mut().push(range);
     }
 
     fn add(&self, key: Vec<u8>, amount: i64) {
@@ -382,6 +390,7 @@ impl Transaction for ForeignTransaction {
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { code, .. } = error else { return Err(error) };
         self.read_version.take();
+        self.cleared.take();
         self.serials_taken.set(0);
         self.claims.borrow_mut().on_new_attempt();
         self.pending(call!(self.transaction_on_error(; code))).done().await
