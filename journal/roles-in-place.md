@@ -1,6 +1,6 @@
 # Roles stay in place
 
-**As it stands:** a recovery moves only the roles that have failed. A cluster with twenty pipeline nodes or more has all its roles whether or not it has load. A proxy that fails is dismissed, with no recovery.
+**As it stands:** a recovery moves only the roles that have failed. A cluster with twenty pipeline nodes or more has all its roles whether or not it has load. A proxy or resolver that fails is dismissed, with no recovery.
 
 ## The problem
 
@@ -53,6 +53,16 @@ Three things had relied on the recovery to end a wait for a proxy, and now end a
 
 A proxy's complaint does not say which end is at fault. If commits go on after it, the proxy is the cheaper one to replace. But idle batches commit even if no proxy reaches the sequencer, so a second proxy's complaint starts a recovery.
 For the same reason, of the two ends of a broken link, one that has only a proxy is blamed first.
+
+## Dismissing a resolver
+
+Since no round waits for a resolver, the same list serves. A spare gets the same range, by the handover that changes of load use. The dead one's past map answers nothing, so reads that need it are too old.
+A resolver is dismissed on a complaint if the sequencer makes it, if two nodes do, or if its heartbeat is late too. One proxy's word alone costs that proxy its role, which aborts fewer transactions.
+
+In the simulator, with three resolvers, a commit waited at most 70 ms for a dead one, 0.6 s for a frozen or isolated one, and 1.1 s for one that only the proxies had lost.
+
+On real processes, `ledgerline-bench failover --nodes 26 --pipeline-nodes 20 --unpinned --round-trip 0 --rate 500` killed and froze a proxy and a resolver with no recovery, and a log and the sequencer with one each.
+The longest gap in commits was 65 ms for the first four, and every answer was right. The host was overloaded sevenfold, so that run says nothing more of time.
 
 ## Quick machines
 

@@ -1,10 +1,12 @@
-//! Replacing a proxy that has failed, without a recovery.
+//! Replacing a proxy or a resolver that has failed, without a recovery.
 //!
-//! Nothing that has been ordered waits for a proxy, so the others go on. The cluster state names it as
-//! *dismissed*, and a spare in its place. Its clients resolve the commits that it had, by a fence that
-//! refuses whatever it may still send. It gets no role again in that generation.
+//! Nothing that has been ordered waits for either, so the others go on. The cluster state names it as
+//! *dismissed*, and a spare in its place. It gets no role again in that generation.
+//!
+//! A proxy's clients resolve the commits that it had, by a fence that refuses whatever it may still send.
+//! A resolver's range is [handed over](ledgerline_protocol::routing), and the reads that need its history are too old.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_host::health::{probation::Charge, timing::INTERVAL};
 use ledgerline_protocol::{
@@ -21,21 +23,19 @@ use super::{
 /// A lone complaint starts a recovery after so many failure timeouts without a commit. An idle cluster
 /// commits once in the shortest.
 const TIMEOUTS_FOR_A_COMMIT: f32 = 2.5;
-/// If another proxy complains within this time, the first was not at fault.
+/// If another node comes under suspicion within this time, the first was not at fault.
 const LONE_FOR: Duration = Duration::from_secs(10);
 
-/// If commits go on while one proxy complains, it is enough to replace that proxy.
+/// If commits go on while all complaints involve one proxy or resolver, it is enough to replace that.
 pub struct LoneComplaint {
     complaint: Complain,
-    proxy: Process,
+    suspect: Process,
     since: Instant,
 }
 
 /// Whether the generation can go on without the process.
 pub fn can_be_dismissed(generation: &Generation, process: &Process) -> bool {
-    let resolvers = generation.resolvers.iter().map(|it| &it.process);
-    let logs = generation.logs.teams.iter().flatten();
-    logs.chain(resolvers).chain([&generation.sequencer]).all(|it| it != process)
+    generation.logs.teams.iter().flatten().chain([&generation.sequencer]).all(|it| it != process)
 }
 
 impl Controller {
@@ -52,26 +52,49 @@ impl Controller {
         if is_dismissed(&complaint.accuser) || is_dismissed(&complaint.accused) {
             return true;
         }
-        let accuser = generation.proxies.iter().find(|it| it.address == complaint.accuser);
-        let Some(proxy) = accuser.filter(|it| can_be_dismissed(generation, it)) else {
-            return false;
-        };
         let (now, mut lone) = (self.host.runtime.now(), self.lone_complaint.borrow_mut());
         lone.take_if(|it| it.complaint.generation != generation.id() || now - it.since > LONE_FOR);
+        let holder_at = |node: &Address| {
+            generation
+                .processes()
+                .find(|it| it.address == *node && can_be_dismissed(generation, it))
+        };
+        let (accuser, accused) = (holder_at(&complaint.accuser), holder_at(&complaint.accused));
+        let is_overdue = |node: &Address| {
+            let timeout = self.failure_timeout();
+            self.roster.read(|it| it.get(node).is_some_and(|it| it.is_overdue(timeout, now)))
+        };
+        let is_seconded =
+            lone.as_ref().is_some_and(|LoneComplaint { complaint: first, .. }| {
+                first.accused == complaint.accused && first.accuser != complaint.accuser
+            });
+        // One proxy's word against a resolver's is not enough, since a proxy is the cheaper to replace.
+        let is_proven = is_seconded || is_overdue(&complaint.accused);
+        let suspect = accused.filter(|_| is_proven).or(accuser).or(accused);
+        let Some(suspect) = suspect else { return false };
+        // Such proof clears the proxy that complained first, and outweighs a case that is closed.
+        lone.take_if(|it| {
+            let is_other = is_seconded || generation.dismissed.contains(&it.suspect);
+            is_proven && accused.is_some_and(|accused| it.suspect != *accused) && is_other
+        });
         let lone = lone.get_or_insert_with(|| LoneComplaint {
             complaint: complaint.clone(),
-            proxy: proxy.clone(),
+            suspect: suspect.clone(),
             since: now,
         });
         // Complaints are repeated, so one that no dismissal has settled in time then starts a recovery.
-        lone.proxy == *proxy && now - lone.since < self.timeouts(TIMEOUTS_FOR_A_COMMIT)
+        [accuser, accused].contains(&Some(&lone.suspect))
+            && now - lone.since < self.timeouts(TIMEOUTS_FOR_A_COMMIT)
     }
 
     /// The cluster state with spares in place of those that have failed, unless a recovery is needed anyway.
     pub(super) fn with_dismissals(&self, cluster_state: &ClusterState) -> Option<ClusterState> {
         let generation = cluster_state.generation.as_ref()?;
         let (next, faults) = self.roster.read(|roster| {
-            let holders = generation.proxies.iter().filter(|it| can_be_dismissed(generation, it));
+            let holders = BTreeSet::from_iter(
+                generation.processes().filter(|it| can_be_dismissed(generation, it)),
+            )
+            .into_iter();
             let faults =
                 holders.filter_map(|it| Some((it, self.fault(roster, cluster_state, it)?)));
             let faults = Vec::from_iter(faults);
@@ -86,8 +109,12 @@ impl Controller {
             let spares = shape::unemployed(roster, cluster_state);
             let mut spares = self.best_first(spares, roster, cluster_state).into_iter();
             let mut next = generation.clone();
-            for seat in next.proxies.iter_mut().filter(|it| faults.iter().any(|f| f.0 == *it)) {
-                next.dismissed.push(std::mem::replace(seat, spares.next()?));
+            for &(failed, _) in &faults {
+                let spare = spares.next()?;
+                let resolvers = next.resolvers.iter_mut().map(|it| &mut it.process);
+                let seats = next.proxies.iter_mut().chain(resolvers).filter(|it| *it == failed);
+                seats.for_each(|seat| *seat = spare.clone());
+                next.dismissed.push(failed.clone());
             }
             Some((next, faults))
         })?;
@@ -95,11 +122,11 @@ impl Controller {
             tracing::warn!(node = %address, "dismissing a node that {fault}");
         }
         if let Some(lone) = &*self.lone_complaint.borrow()
-            && next.dismissed[generation.dismissed.len()..].contains(&lone.proxy)
+            && next.dismissed[generation.dismissed.len()..].contains(&lone.suspect)
         {
             // So that the other end of a broken link keeps its roles.
             let now = self.host.runtime.now();
-            self.roster.update(|roster| roster.charge(&lone.proxy.address, Charge::Stuck, now));
+            self.roster.update(|roster| roster.charge(&lone.suspect.address, Charge::Stuck, now));
         }
         Some(ClusterState { generation: Some(next), ..cluster_state.clone() })
     }
@@ -121,11 +148,12 @@ impl Controller {
             return Some(problem.to_string());
         }
         let lone = self.lone_complaint.borrow();
-        let LoneComplaint { complaint, proxy, since } = lone.as_ref()?;
+        let LoneComplaint { complaint, suspect, since } = lone.as_ref()?;
         // A heartbeat may tell of a commit that is as old as its interval.
         let have_commits_gone_on = roster.last_commit > Some(*since + INTERVAL + INTERVAL / 2);
         let is_current = cluster_state.generation.iter().any(|it| it.id() == complaint.generation);
-        (proxy == process && is_current && have_commits_gone_on)
-            .then(|| format!("alone says that {} {}", complaint.accused, complaint.symptom))
+        (suspect == process && is_current && have_commits_gone_on).then(|| {
+            format!("is a party to the only complaint: {} {}", complaint.accused, complaint.symptom)
+        })
     }
 }

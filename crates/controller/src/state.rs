@@ -53,7 +53,7 @@ pub struct Controller {
     pub(super) news: Signal<u64>,
     /// Waiting to be judged.
     pub(super) complaint: Cell<Option<Complain>>,
-    /// The last proxy that may have been alone with its complaint.
+    /// The last complaint that a dismissal may settle.
     pub(super) lone_complaint: RefCell<Option<LoneComplaint>>,
     pub(super) changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
     /// What the recovery under way is to make of the site's record.

@@ -300,3 +300,40 @@ fn roles_go_to_the_spares_whose_hosts_withhold_least() {
         assert!(newcomers.iter().all(|new| quick.iter().any(|it| it.name == new.machine)));
     });
 }
+
+#[test]
+fn a_resolver_that_fails_is_replaced_with_no_recovery() {
+    let faults: [fn(&Cluster, &Generation, &Machine) -> Misbehaviour; 5] = [
+        |_, _, _| Misbehaviour::Crash,
+        |_, _, _| Misbehaviour::Pause,
+        |cluster, _, machine| isolated(cluster, machine),
+        |cluster, generation, machine| cut_off_from(cluster, machine, [&generation.sequencer]),
+        |cluster, generation, machine| cut_off_from(cluster, machine, &generation.proxies),
+    ];
+    for fault in faults {
+        let waits = strike(|it| &it.resolvers[0].process, fault);
+        assert!(waits.iter().all(|&wait| wait < 2 * SECOND), "{waits:?}");
+    }
+}
+
+/// Only the dead resolver knew of the write.
+#[test]
+fn a_read_that_a_dismissed_resolver_would_have_refused_does_not_commit() {
+    stage(with_pipeline(22), async |cluster, story| {
+        let (before, database) = (generation(story), application(cluster));
+        let stale = database.begin();
+        stale.get([0]).await.unwrap();
+        let write = async |tx: Transaction| {
+            tx.set([0], "new");
+            Ok::<_, Error>(())
+        };
+        database.run(write).await.unwrap();
+        cluster.take_down(&machine_at(cluster, &before.resolvers[0].process.address).nodes[0]);
+        cluster.sleep(SECOND / 2).await;
+        stale.set([0], "stale");
+        let outcome = story.within(SECOND, "refuse it", stale.commit()).await.unwrap();
+        assert!(matches!(outcome, Err(Error::TooOld)), "{outcome:?}");
+        database.run(write).await.unwrap();
+        assert_eq!(generation(story).id(), before.id(), "there was a recovery");
+    });
+}
