@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeMap,
+    io::{self, Write},
     ops::Range,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -87,7 +88,8 @@ pub fn sweep(
             }
             if let Some((seed, _)) = running.lock().iter().find(|(_, at)| at.elapsed() > HUNG_AFTER)
             {
-                eprintln!("seed {seed} FAILED: it has hung");
+                // Written directly, since what a test harness has captured is lost with the process.
+                _ = writeln!(io::stderr(), "seed {seed} FAILED: it has hung");
                 std::process::exit(1);
             }
         }
