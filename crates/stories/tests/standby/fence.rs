@@ -236,3 +236,32 @@ fn a_witness_that_has_been_founded_again_is_told_of_the_failover() {
 fn a_blank_witness_that_hears_only_from_the_replaced_primary_does_not_confirm_it() {
     boot_beside_blank_witness(true);
 }
+
+/// Its next generation could not vouch for itself, and has no standby to ask.
+#[test]
+fn a_lone_primary_gives_a_blank_witness_a_record_that_outlasts_its_own_restart() {
+    stage(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        sites.attach(1).await;
+        sites.sleep(3 * SECOND).await;
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        sites.sleep(3 * SECOND).await;
+        sites.found_again(2).await;
+        sites.sleep(10 * SECOND).await;
+        sites.cut_power(1);
+        sites.restore_power(1);
+        sites.sleep(10 * SECOND).await;
+        let application = impatient(&sites.local(1, Trust::Client));
+        assert_eq!(application.run(|tx| tx.get("key")).await, Ok(None), "nobody confirms it");
+    });
+}
+
+#[test]
+fn a_blank_witness_takes_only_a_claim_that_is_vouched_for() {
+    use ledgerline_protocol::site::{Claim, Testimony};
+    let (blank, first) = (Testimony::default(), Testimony::first(0));
+    assert!(!blank.confirms(0));
+    assert_eq!(Claim::Primary(first).judge(blank), Err(blank));
+    assert_eq!(Claim::Vouched(first).judge(blank), Ok(first));
+}
