@@ -60,9 +60,14 @@ impl Laggards {
         }
     }
 
+    /// Commits wait for a log only beside a second slow one, whose count may lag a little. A recovery moves only those
+    /// that are named, so with one the other is named too.
     pub fn slow_logs(&self) -> Vec<Address> {
-        let is_slow =
-            |log: &Lateness| log.balances.iter().zip(LATENESS_TOLERATED).any(|it| *it.0 >= it.1);
+        let [mut if_awaited, if_not] = LATENESS_TOLERATED;
+        if self.logs.values().any(|log| log.balances[0] >= if_awaited) {
+            if_awaited /= 2;
+        }
+        let is_slow = |log: &Lateness| log.balances[0] >= if_awaited || log.balances[1] >= if_not;
         self.logs.iter().filter(|(_, log)| is_slow(log)).map(|(log, _)| log.clone()).collect()
     }
 }
