@@ -61,6 +61,10 @@ impl PrefixedRanges {
         Prefixed { prefix: &self.prefix, suffixes: self.suffixes.packed() }
     }
 
+    pub fn count(&self) -> usize {
+        self.suffixes.iter().count()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.suffixes.is_empty()
     }

@@ -111,6 +111,7 @@ impl Proxy {
             self.queue.read(Queue::last_time) < Duration::from_micros(short / LIFETIME_DIVISOR);
         let lifetime = if id.attempt == 0 && is_prompt { short } else { window_versions };
         let (mut asked, replies) = (BTreeMap::new(), FuturesUnordered::new());
+        let is_whole = shares.iter().filter(|share| !share.is_empty()).count() == 1;
         let seats = routing.seats().zip(&*shares).enumerate();
         for (seat, (resolver, share)) in seats.filter(|(_, (_, share))| !share.is_empty()) {
             let request = CheckShare {
@@ -119,6 +120,7 @@ impl Proxy {
                 check: id,
                 seat: seat as u16,
                 transactions: checks.len() as u16,
+                is_whole,
                 floor: routing.floor,
                 lifetime,
                 share: share::encode(share),

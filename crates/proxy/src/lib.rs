@@ -37,7 +37,6 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
 use ledgerline_host::{
     Host,
     health::Complainer,
@@ -219,10 +218,7 @@ impl Proxy {
             if has_commits {
                 let transactions = self.queue.update(|queue| queue.take(full_bytes));
                 self.observe_ages(&transactions);
-                let mut commit = Box::pin(self.clone().commit(transactions));
-                if (&mut commit).now_or_never().is_none() {
-                    self.tasks.spawn(commit);
-                }
+                self.tasks.begin(self.clone().commit(transactions));
             }
         }
     }

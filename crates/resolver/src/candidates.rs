@@ -13,6 +13,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_runtime::probe;
+use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::range_index::{Meetings, RangeIndex, RangeSet};
@@ -30,6 +31,8 @@ pub struct Candidates {
     entries: Slab<Entry>,
     reads: RangeIndex,
     writes: RangeIndex,
+    /// The reads that are not in their index yet. A lone proxy's are mostly settled before anybody looks for them.
+    waiting_reads: FxHashMap<usize, RangeSet>,
     /// The entries that write fence keys.
     fences: BTreeSet<usize>,
 }
@@ -112,6 +115,13 @@ impl Candidates {
             races.push(Race { place, side, rival, read: ReadId { seat, nth } });
         }
 
+        // A whole check is ordered at once, so its readers come before its later writers anyway.
+        let is_first = || !self.checks.contains_key(&share.check);
+        if !self.waiting_reads.is_empty() && (!share.is_whole || is_first()) {
+            for (entry, reads) in self.waiting_reads.drain() {
+                self.reads.insert(entry, reads);
+            }
+        }
         let readers_max = cost_max.saturating_sub(*cost) / RACE_COST;
         let mut readers = self.reads.search(&writes, up_to(readers_max), cost, cost_max);
         if *cost > cost_max || readers.len() > readers_max {
@@ -129,7 +139,10 @@ impl Candidates {
 
         let entry = self.entries.insert(own);
         self.fences.extend(writes.is_fence().then_some(entry));
-        self.reads.insert(entry, reads);
+        match share.is_whole {
+            true => _ = self.waiting_reads.insert(entry, reads),
+            false => self.reads.insert(entry, reads),
+        }
         self.writes.insert(entry, writes);
         let unsettled = share.transactions;
         let check = self.checks.entry(share.check);
@@ -193,7 +206,9 @@ impl Candidates {
     }
 
     fn remove(&mut self, entry: usize) -> Entry {
-        self.reads.remove(entry);
+        if self.waiting_reads.remove(&entry).is_none() {
+            self.reads.remove(entry);
+        }
         self.writes.remove(entry);
         self.fences.remove(&entry);
         self.entries.remove(entry)

@@ -23,6 +23,8 @@ use super::{
 const SEARCHES_FOR_A_LISTING: usize = 4;
 /// Listing more at once would keep the thread for milliseconds.
 const LISTED_RANGES_MAX: usize = 4096;
+/// Sets of up to so many bytes may be compared range by range.
+const UNSORTED_BYTES_MAX: usize = 1 << 10;
 /// What it takes to go down the tree, in comparisons.
 const DESCENT_COST: usize = 16;
 
@@ -31,6 +33,7 @@ pub struct RangeSet {
     source: PrefixedRanges,
     /// Of those among the stored keys.
     hull: Option<Interval>,
+    len: OnceCell<usize>,
     sorted: OnceCell<Sorted>,
 }
 
@@ -58,7 +61,7 @@ impl RangeSet {
             }
             _ => hull_of(&source.expand()),
         };
-        Self { source, hull, sorted: OnceCell::new() }
+        Self { source, hull, len: OnceCell::new(), sorted: OnceCell::new() }
     }
 
     /// Whether it has only fence keys, and some.
@@ -75,16 +78,32 @@ impl RangeSet {
         sorted.range(furthest).intersects(range).then_some(furthest.nth)
     }
 
-    /// One range of each that meet.
+    /// Which of a few ranges meets a few with a prefix, as one user's saves do, with no need to sort either. `None` if
+    /// the sets are not such.
+    fn meet_group(&self, other: &Self, cost: &mut usize) -> Option<Option<u32>> {
+        let (own, group) = (self.source.borrowed(), other.source.borrowed());
+        let are_few = own.bytes().max(group.bytes()) <= UNSORTED_BYTES_MAX;
+        (are_few && own.prefix.is_empty() && !group.prefix.is_empty()).then(|| {
+            *cost += (own.bytes() + group.bytes()) / DESCENT_COST;
+            let (ranges, is_met) = (self.source.expand(), |range| group.intersects(range));
+            ranges.iter().position(is_met).map(|nth| nth as u32)
+        })
+    }
+
+    /// One range of each that meet. Only writes have a prefix, and it may not say which of those it is.
     fn meet(&self, other: &Self, cost: &mut usize) -> Option<[u32; 2]> {
-        if self.len() > other.len() {
+        if let Some(met) = self.meet_group(other, cost) {
+            return met.map(|own| [own, 0]);
+        } else if let Some(met) = other.meet_group(self, cost) {
+            return met.map(|theirs| [0, theirs]);
+        } else if self.len() > other.len() {
             return other.meet(self, cost).map(|[theirs, own]| [own, theirs]);
         }
         self.iter().find_map(|(nth, range)| Some([nth, other.find(range, cost)?]))
     }
 
     fn len(&self) -> usize {
-        self.sorted().entries.len()
+        *self.len.get_or_init(|| self.source.count())
     }
 
     fn iter(&self) -> impl Iterator<Item = (u32, ConflictRange<'_>)> {

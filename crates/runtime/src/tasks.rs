@@ -157,6 +157,14 @@ impl Tasks {
         self.executor.upgrade().inspect(|executor| executor.spawn(Box::pin(task)));
     }
 
+    /// Like [`Self::spawn`], but the task runs now, up to its first wait. So its messages share a write with the caller's.
+    pub fn begin(&self, task: impl Future<Output = ()> + 'static) {
+        let mut task = Box::pin(task);
+        if futures::FutureExt::now_or_never(&mut task).is_none() {
+            self.spawn(task);
+        }
+    }
+
     /// A scope inside this one.
     pub fn scope(&self) -> Scope {
         let (tasks, drive) = Self::new(self.runtime.clone());

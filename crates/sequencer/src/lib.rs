@@ -263,7 +263,7 @@ impl Sequencer {
             });
             let round = InFlight { end: clock.last, answers: None };
             self.in_flight.update(|rounds| rounds.push_back(round));
-            self.tasks.spawn(self.commit_round(previous, batches));
+            self.tasks.begin(self.commit_round(previous, batches));
         }
     }
 

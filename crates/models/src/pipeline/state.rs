@@ -471,6 +471,7 @@ impl Live {
                         check: wire_id(model, checking.id),
                         seat: seat as u16,
                         transactions: checking.places.len() as u16,
+                        is_whole: shares.iter().filter(|it| !it.is_empty()).count() == 1,
                         floor: if model.has(Flaw::NoFloor) {
                             Version(0)
                         } else {

@@ -34,6 +34,8 @@ pub struct CheckShare {
     pub seat: u16,
     /// How many transactions the check has, in all its shares.
     pub transactions: u16,
+    /// The check has no other share, so its transactions will be in one order.
+    pub is_whole: bool,
     /// The routing's. Read versions below it are too old.
     pub floor: Version,
     /// For how many versions the verdicts must hold.

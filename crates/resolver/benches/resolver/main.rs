@@ -65,6 +65,7 @@ fn measure(mix: &Mix) {
             check,
             seat: 0,
             transactions,
+            is_whole: false,
             floor: Version(0),
             lifetime: WINDOW_VERSIONS,
             share: share::encode(&Vec::from_iter(checks)),

@@ -121,6 +121,7 @@ fn a_resolver_answers_no_share_for_another_boot() {
                 seat: 0,
                 transactions: 0,
                 floor: Version(0),
+                is_whole: true,
                 lifetime: 1,
                 share: share::encode(&[]),
             };
