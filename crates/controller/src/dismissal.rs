@@ -12,12 +12,11 @@ use ledgerline_host::health::{probation::Charge, timing::INTERVAL};
 use ledgerline_protocol::{
     Address, ClusterState, Generation, Process, limits::ROLES_MAX, messages::control::Complain,
 };
-use ledgerline_runtime::Instant;
 
 use super::{
     roster::{Health, Roster},
     shape,
-    state::Controller,
+    state::{Controller, LoneComplaint},
 };
 
 /// A lone complaint starts a recovery after so many failure timeouts without a commit. An idle cluster
@@ -25,13 +24,6 @@ use super::{
 const TIMEOUTS_FOR_A_COMMIT: f32 = 2.5;
 /// If another node comes under suspicion within this time, the first was not at fault.
 const LONE_FOR: Duration = Duration::from_secs(10);
-
-/// If commits go on while all complaints involve one proxy or resolver, it is enough to replace that.
-pub struct LoneComplaint {
-    complaint: Complain,
-    suspect: Process,
-    since: Instant,
-}
 
 /// Whether the generation can go on without the process.
 pub fn can_be_dismissed(generation: &Generation, process: &Process) -> bool {

@@ -19,7 +19,6 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
-    dismissal::LoneComplaint,
     election,
     paxos::{Deposed, Proposer},
     placement::Placement,
@@ -38,6 +37,13 @@ const BACKOFF_MAX: Duration = Duration::from_millis(500);
 const BACKOFF_PERIOD: Duration = Duration::from_secs(10);
 /// How long a controller keeps its predecessor's hints about nodes that it has not heard from.
 const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
+
+/// If commits go on while all complaints involve one proxy or resolver, it is enough to replace that.
+pub(super) struct LoneComplaint {
+    pub complaint: Complain,
+    pub suspect: Process,
+    pub since: Instant,
+}
 
 pub struct Controller {
     pub(super) host: Rc<Host>,
