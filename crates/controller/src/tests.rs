@@ -696,3 +696,20 @@ fn a_team_keeps_its_fourth_log_with_zones_too() {
         }
     }
 }
+
+#[test]
+fn a_dismissed_process_is_no_spare_until_it_restarts() {
+    let (mut roster, thawed) = (roster(5, 5), process(4, 4));
+    let generation = Some(Generation {
+        sequencer: process(3, 3),
+        proxies: vec![process(3, 3)],
+        resolvers: Vec::new(),
+        logs: logs(1),
+        dismissed: vec![thawed.clone()],
+    });
+    let state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+    assert_eq!(super::shape::unemployed(&roster, &state).len(), 0);
+    let restarted = Process { boot: BootId(99), ..thawed };
+    roster.hear(heartbeat(restarted, NodeClass::Any), Instant::default());
+    assert_eq!(super::shape::unemployed(&roster, &state).len(), 1);
+}
