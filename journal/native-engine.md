@@ -93,7 +93,7 @@ These held, by reading alone:
 ## Limits
 
 - Several bad sectors in one record of the journal, after the last checkpoint, leave a store to `salvage` alone. RocksDB lost some blocks of a table. See [the bug](bugs/native-journal-damage-hides-all-rows.md).
-- A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
+- A resident partition was flushed whole. [Now only its changes are](terabyte.md).
 - A lap's position is in memory only. What it has moved stays moved, but after a restart it walks the index from the first key again.
 - Each flush and checkpoint looks at every partition, and each write at every value file.
 - Conversion is part of the first opening, and reads the old index twice. We have not timed it on a large store.

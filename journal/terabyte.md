@@ -1,0 +1,92 @@
+# The index of a terabyte
+
+**As it stands:** a resident partition flushes only its changes, and a record of the journal has only what has changed in the manifest.
+With a terabyte's proportions the index writes 1.7 to 2.3 kB for each save and copy, whatever the memory. With the index in memory, a save costs about 1.4 times the CPU that it does at 32 GB. **With the index paged out it costs over twice as much.**
+No real terabyte has been run.
+
+## The problem
+
+The journal has 256 MiB at most, so that a store opens in seconds. A partition must be flushed before its changes leave the journal, and a resident one was flushed whole.
+So each journal's worth of changes rewrote all of the resident index. At a terabyte that is 50 GB for a million saves, and more memory made it worse.
+
+## The method
+
+`cargo bench -p ledgerline-storage --bench storage -- --data 2GB --stands-for 1TB --memory 6GiB` cuts the memory, the journal and the window down as the data is. Partitions, leaves and steps keep their sizes.
+A partition then gets as many changes between two flushes as it would in the large store. Figures are for one save on one server, once the collector is at work.
+
+The model is wrong in both directions:
+
+- Writes are 500 times as small. So padding adds about 120 bytes of journal, and fixed costs add some CPU.
+- It has 50 partitions and 200 files, not 35,000 and 5,000. What grows with those is [counted below](#what-is-left).
+- The kernel caches all of the index. A machine without that memory also waits for its disk.
+- tmpfs has no read that refuses to wait, so there each paged-out leaf goes to a thread. That doubled the CPU, and misled our first profile. Paged-out stores are timed on ext4.
+
+## Before and after
+
+Three runs each, in turn with a72e5c6d, on an otherwise idle VM of 32 AMD EPYC threads. The five stores of a run ran side by side, from 120 to 160 s of the job's time.
+
+| on tmpfs | index, kB before | after | µs before | after |
+|---|---|---|---|---|
+| 32 GB with 6 GiB | 1.73, 1.68, 1.70 | 1.05, 1.68, 1.66 | 55, 49, 55 | 71, 51, 58 |
+| 1 TB with 256 GiB | 60.1, 60.3, 60.6 | 1.86, 1.68, 1.81 | 158, 147, 161 | 94, 74, 81 |
+| the ratio | | | 2.9, 3.0, 2.9 | 1.34, 1.46, 1.39 |
+
+The first run of the new build waited 38 s for its host's processors. The stores on ext4 ran out of time before their collectors were steady. With 64 GiB they had reached 32 to 33 kB and 178 to 204 µs before, and 1.9 to 2.2 kB and 112 to 113 µs after.
+These are single steady runs on ext4 over memory, on a busy machine:
+
+| | index, kB | µs |
+|---|---|---|
+| 1 TB with 64 GiB | 2.27 | 105 |
+| 1 TB with 6 GiB | 2.27 | 116 |
+
+**Other shapes are not settled.** In those runs `shapes` overwrote rows 6 to 25% more slowly, by the medians, but reads whose code has not changed were up to a third slower too.
+Run side by side, 9 to 12 times, rows in memory were level, and overwrites of keys with long prefixes 4 to 10% slower. Their profile has no new work: every function had about as much more, the benchmark's own too.
+
+## Each change by itself
+
+Single runs on a busy machine, each with the changes above it. Bytes repeat within about a tenth, as whole merges fall, and so does CPU.
+
+| 1 TB | bytes of runs, with 256 GiB | with 6 GiB | µs, with 256 GiB | with 6 GiB |
+|---|---|---|---|---|
+| before | 59,900 | 2,940 | 170 | |
+| resident partitions flush a delta | 1,830 | 2,890 | 74 | 140 |
+| the collector merges only from a victim's run on | 1,300 | 2,790 | | 127 |
+| it searches each run by itself | | 2,820 | 72 | 119 |
+| paged-out partitions merge at a fifth, not an eighth | | 2,130 | | |
+| no delta after many changes, and lazy merging | 1,350 | 1,890 | 70 | 116 |
+
+**The delta** is a list of a partition's changes, which the flush sorts into a layer. From there on it is a paged-out partition's flush, so the files have not changed. It also lets a partition be paged out without a write.
+By counting alone we rejected two others. A second layer would edit two leaves for each write. Writing only the changed leaves would take 4 kB for a save, and each flush a directory of 17 kB.
+
+A checkpoint needs what the runs point to in each file. It used to take the partitions' tallies off the live bytes. A tally now lives through a hundred flushes and has thousands of files, so each file keeps that count itself.
+
+**How soon to merge a paged-out partition** trades writes against garbage that the collector cannot see:
+
+| once this share may be garbage | 1/8 | 1/6 | **1/5** | 1/4 |
+|---|---|---|---|---|
+| bytes of runs for a save | 2,950 | 2,420 | 2,130 | 1,870 |
+| files over data, in the unit test of overwrites | 1.452 | 1.455 | 1.466 | 1.498 |
+
+**The manifest** of 4,000 ranges has 267 kB, and was in every record. The engine now finds what it shares with the one before, so storage still hands over one whole value, and every repair and salvage still finds one.
+In the unit test a record takes its two sectors with 10 ranges and with 4,000. That is layout 4. No record has a patch before a checkpoint has that number, so an earlier release refuses the store by it.
+
+## What failed
+
+- **Deltas for every partition made other shapes slower.** Overwrites of long keys took 16 µs for 14, and gets of small rows a tenth more. In a store of a few journals' size most flushes are whole anyway, and the delta only took time and memory.
+  A partition now keeps one only if under an eighth of its rows changed before its last flush. After a bulk load, that costs one more whole flush.
+- **Merging by size made memory cost more** for small rows: 7.3 bytes for each changed one when resident, and 7.0 when paged out. No read looks at a resident partition's runs, so they now wait until there are six, which gives 6.8.
+- **Partial merges by the collector gained 3% for paged-out partitions,** and leave their reads more runs. Only resident ones have them.
+- **Files of their own for the newer runs** gained nothing: 2,880 bytes for 2,950. We had guessed that the collector was copying the oldest runs out from among dead ones. It is [a patch](patches/newer-runs-apart.patch).
+- **Searching the old manifest for 32 bytes** kept finding the wrong one of many keys that begin alike, and a record took 82 kB. It now searches for up to 512.
+- **The conformance tests passed, but hardly reached a delta:** 46 times in their power cuts, and never in their test of damage. Their load changes most rows between two flushes. With a sparse one it is about 390 and 310 times for a seed.
+
+## What is left
+
+- **Paged-out reads.** A save makes nearly six reads. Each searches about four directories, the oldest of which is a list of 700 fences, and copies a leaf from the kernel. That is 35 of the event loop's 55 µs, with no part over 7.
+  Directories of two levels would spare about 10 µs, and need a new layout. We see no way from there to 1.5 times.
+- **Storage still encodes and copies the whole manifest** for each write. That is not timed. The disk no longer sees it.
+- **A lap frees its victims only at its end,** which at a terabyte is 21 GB of copies and 25 minutes away. Victims that join a lap as it goes round would free space evenly, and spare 1% of the disk. The first would still wait for a whole walk, so we did not build it.
+  On a nearly full disk a lap has few victims, and still walks 50 GB of index. Only keys in the value files would cure that.
+- **A checkpoint** has about 5 MB for 35,000 partitions, and is written twice. At about 18 for a million saves that is 180 bytes each.
+- **Opening** replays 256 MiB, as before. Loading a partition afterwards now merges up to six runs, where it read one.
+- **Descriptors** were bounded already: stores keep a quarter of the limit open, and open other files for each read.
