@@ -33,6 +33,8 @@ Lines, reservations and the standby's mirroring are not in it. They reach these 
 
 The same steps also make random histories of about 240 transactions. Those without faults must show a reason for every abort.
 
+`scripts/model-check pipeline` passed with 117 million states, of up to three troubles each, and 40,000 random histories. That took 19 minutes on four shared cores. The suite has 400,000 states and 100 histories.
+
 What it took:
 
 - A validator cannot be copied or hashed. The state has each resolver's inputs, and replays them. Unlike one list of all events, that merges the histories which differ only in the order of steps at different nodes.
@@ -54,8 +56,15 @@ One more was dropped: that a writer beats a later reader in its own part. No tes
 
 ## Seeds and real processes
 
-`ledgerline-sim --contended` has 12 to 42 workers on several proxies and resolvers, with short stalls. Of its first 60 seeds, 55 had a reader lose a race, 47 had a writer overtake one,
-29 ordered a payload in parts, and 9 had a resolver miss cuts.
+`ledgerline-sim --contended` has 12 to 42 workers on several proxies and resolvers, with short stalls. At first, of 60 seeds, 55 had a reader lose a race, 47 had a writer overtake one,
+29 ordered a payload in parts, and 9 had a resolver miss cuts. Seeds 0 to 600 passed once the fixes were in, and 0 to 300 again at 58224fc5, where resolvers are dismissed too.
 
-`ledgerline-faults --machines 9 --roles 3 --keys 300 --large-clients 1` ran for 150 s with stalls, kills, freezes and broken links. It kept every promise, over 38,660 commits and 10,718 attempts refused for a conflict or a recovery.
-The machine had five times more work than cores, so that run says nothing of pauses or needless recoveries.
+`ledgerline-faults --roles 3 --keys 300 --large-clients 1` ran twice for 150 s, with stalls, kills, freezes and broken links, and kept every promise.
+
+| tree | machines | commits checked | refused for a conflict or a recovery |
+|---|---|---|---|
+| the draft, with the first two fixes | 9 | 38,660 | 10,718 |
+| 58224fc5 | 14 | 70,596 | 12,844 |
+
+The host had two to five times more work than cores, so these runs say nothing of pauses. Nor were the second's 57 recoveries traced to their faults one by one: 14 only placed roles anew, and 4 other failures were met by a dismissal.
+`scripts/check-promises` was not run, and leaks were looked for only by reading.
