@@ -161,6 +161,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |
 | [frozen-owner-written-off](frozen-owner-written-off.md) | `force-recover` wrote off the last copy of a shard, on a frozen node | fixed |
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
+| [reused-file-keeps-blocks](reused-file-keeps-blocks.md) | On a full disk, a growing value file kept the blocks of the dead file that it was made from | fixed |
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
 | [guessed-id-erases-store](guessed-id-erases-store.md) | A node that had lost its identity could still erase a last copy, under a wrong id or a new one | fixed |

@@ -52,6 +52,25 @@ fn a_full_disk_is_freed_of_large_values_that_small_ones_have_replaced() {
     assert!(scan(&store, Direction::Forward) == before);
 }
 
+#[test]
+fn a_full_disk_gets_back_the_unused_blocks_of_a_reused_file() {
+    let store = Store::open(setting(&Arc::default(), BUDGET), None).unwrap();
+    let is_reusing = || store.writer.lock().streams.open.values().any(|it| it.has_unused_blocks());
+    let overwrite = |round: u32| {
+        write(&store, (round % 200 * 10..).take(10), |_| Some(10_000));
+        while store.tend(&|| {}) {}
+        is_reusing()
+    };
+    assert!((0..1000).any(overwrite), "no file was reused");
+
+    store.writer.lock().budget.disk_reserve_bytes = 1 << 40;
+    let before = scan(&store, Direction::Forward);
+    while store.tend(&|| {}) {}
+    let used = store.index.records.files.list().unwrap().values().sum::<u64>();
+    assert_eq!(used, store.writer.lock().files.values().map(|it| it.bytes).sum::<u64>());
+    assert!(scan(&store, Direction::Forward) == before);
+}
+
 /// What a scan of all keys has to read.
 fn paged_out_bytes(store: &Store) -> usize {
     store.writer.lock().memory.paged_out

@@ -187,6 +187,7 @@ impl<'a> Upkeep<'a> {
         let may_survey = self.is_survey_due() || is_short;
         let has_worked = self.remove_dead_files(free_bytes)?
             || self.remove_a_spare(is_short)?
+            || (is_short && self.close_a_reused_file()?)
             || (may_survey && self.drop_cleared_rows(free_bytes)?)
             || (has_room
                 && (self.shrink_layers(self.memory_limit() / 32 * 31)?
@@ -297,6 +298,14 @@ impl<'a> Upkeep<'a> {
         }
         let Some(spare) = self.streams.spares.pop_back() else { return Ok(false) };
         self.unlocked(|store| store.index.records.files.remove_retired(spare).map(&store.free))?;
+        Ok(true)
+    }
+
+    /// A growing file keeps all blocks of the spare that it was made from, and on a full disk no writes come to fill them.
+    fn close_a_reused_file(&mut self) -> Result<bool> {
+        let reused = self.streams.open.extract_if(.., |_, it| it.has_unused_blocks()).next();
+        let Some((_, appender)) = reused else { return Ok(false) };
+        self.unlocked(|_| appender.finish())?;
         Ok(true)
     }
 
