@@ -91,7 +91,7 @@ fn a_partition_with_a_delta_is_paged_out_and_loaded_without_a_flush() {
 #[test]
 fn deltas_keep_every_row_through_races_failures_and_crashes() {
     let mut writes_with_deltas = 0;
-    for seed in 0..40 {
+    for seed in 0..60 {
         let (mut twin, random) = (Twin::new(seed), &mut Rng::with_seed(seed));
         let (keys, mut history) = (200 << random.u32(..4), vec![BTreeMap::new()]);
         for round in 0..600 {
@@ -124,5 +124,5 @@ fn deltas_keep_every_row_through_races_failures_and_crashes() {
             twin.check_all(&history[0]);
         }
     }
-    assert!(writes_with_deltas > 300, "only {writes_with_deltas} writes brought a delta's flush");
+    assert!(writes_with_deltas > 400, "only {writes_with_deltas} writes brought a delta's flush");
 }
