@@ -99,8 +99,7 @@ fn on_wide_pipeline(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Sender) + '
 
 /// Its transactions have passed their checks, and it has not heard from the logs. One of them reads what another
 /// proxy's transaction writes, and the rest write what that reads.
-#[test]
-fn a_frozen_proxys_candidates_hold_up_nobody() {
+fn overtake_frozen_proxy(writers: usize, are_old: bool) {
     on_wide_pipeline(async move |cluster, story, sender| {
         let Generation { proxies, logs, .. } = &sender.generation;
         let place = sender.lone_role(story, proxies.iter().map(|it| &it.address));
@@ -110,13 +109,17 @@ fn a_frozen_proxys_candidates_hold_up_nobody() {
         let slow = Misbehaviour::SlowLinks(links_between(&machine, logs), PROMPT);
 
         let reader = sender.commit(frozen, version, &[b"read"], b"own");
-        let writers = join_all((0..1000).map(|_| sender.commit(frozen, version, &[], b"written")));
+        let writers =
+            join_all((0..writers).map(|_| sender.commit(frozen, version, &[], b"written")));
         let overtake = async {
             slow.during(cluster, &machine, cluster.sleep(PROMPT)).await;
             let commit = async {
-                cluster.sleep(STALL - PROMPT).await;
-                sender.commit(other, version, &[], b"meanwhile").await;
-                join(sender.commit(other, version, &[b"written"], b"read"), cluster.sleep(PROMPT))
+                if are_old {
+                    cluster.sleep(STALL - PROMPT).await;
+                    sender.commit(other, version, &[], b"meanwhile").await;
+                }
+                let rest = if are_old { PROMPT } else { STALL };
+                join(sender.commit(other, version, &[b"written"], b"read"), cluster.sleep(rest))
                     .await
             };
             Misbehaviour::Pause.during(cluster, &machine, commit).await.0
@@ -132,6 +135,17 @@ fn a_frozen_proxys_candidates_hold_up_nobody() {
             writers.iter().all(|it| matches!(it.0, CommitOutcome::Committed(_)) && it.1 > STALL)
         );
     });
+}
+
+/// They are as many as a reader may race with.
+#[test]
+fn a_frozen_proxys_recent_candidates_hold_up_nobody() {
+    overtake_frozen_proxy(64, false);
+}
+
+#[test]
+fn a_frozen_proxys_old_candidates_hold_up_nobody() {
+    overtake_frozen_proxy(1000, true);
 }
 
 /// One proxy gets a commit for the frozen resolver at each `interval`, and after every so many one for another.
