@@ -175,6 +175,13 @@ fn troubles_that_go_together_break_nothing() {
 }
 
 #[test]
+fn ranges_may_move_twice() {
+    for case in [reader_and_writer, fenced_attempt] {
+        case().with(&[Switch, Switch]).assert_safe();
+    }
+}
+
+#[test]
 fn each_rule_of_races_is_needed() {
     for flaw in [IgnoresReadersRaces, IgnoresWritersRaces, RefereeForgets] {
         reader_and_writer().assert_needs(flaw, SERIAL);
