@@ -52,3 +52,35 @@ The plan gives such a round more rows of batches. We have the order name the fou
 This will not do once a payload's sync counts toward its durability.
 
 Proxies still take the teams in turn. A home team saves no packet, and loads the teams unevenly unless their count divides the proxies'.
+
+## What it costs a small cluster
+
+`ledgerline-bench quillbox --nodes N --data 150MB --rate 2000,15000,30000 --length 8s --warm-up 3s`, on 16 cores of an otherwise idle VM with 32 AMD EPYC threads, 1 ms apart. The builds took turns, three runs each, and every audit passed.
+
+**By itself,** 736d1930 against the commit before, on a host that withheld up to 134 s of CPU in a run. CPU for each save was level, and so were the medians of sixteen nodes below saturation. But the lone front's thread had more to do:
+
+| | before | after |
+|---|---|---|
+| five nodes at 15,000 a second: a save's median, ms | 9.7 / 8.6 / 9.0 | 9.6 / 11.2 / 10.0 |
+| five nodes at 30,000: done | 25,486 / 24,505 / 23,892 | **23,056 / 20,828 / 21,216** |
+| sixteen at 30,000: median, ms | 30 / 49 / 32 | **106 / 993 / 627** |
+
+A profile put about 8% of that thread in the candidates. 2017af21 made three changes together. A check with a single share does not index its reads until another share arrives. One user's saves are compared without being sorted. And a round's appends leave before its cut is recorded.
+
+**Against eca5f8b1,** at 18a36365, which also has the record layer's cheaper sync. This host was quiet.
+
+| nodes | saves a second | median, ms: eca5f8b1 | now | servers' µs a save: eca5f8b1 | now |
+|---|---|---|---|---|---|
+| 16 | 2,000 | 5.8 / 5.6 / 5.6 | 5.6 / 5.7 / 5.8 | 2,243 / 2,124 / 2,088 | 2,072 / 2,057 / 2,095 |
+| 16 | 15,000 | 8.9 / 8.8 / 8.4 | 8.5 / 8.2 / 9.0 | 560 / 484 / 481 | 481 / 481 / 479 |
+| 16 | 30,000 | 13.5 / 13.0 / 14.2 | 14.1 / 12.3 / 14.6 | 328 / 325 / 312 | 302 / 295 / 291 |
+| 5 | 2,000 | 5.7 / 5.7 / 5.7 | 5.7 / 5.7 / 5.8 | 1,476 / 1,452 / 1,528 | 1,464 / 1,450 / 1,497 |
+| 5 | 15,000 | 8.4 / 8.3 / 8.6 | 8.2 / 8.4 / 8.8 | 350 / 349 / 352 | 342 / 343 / 343 |
+| 5 | 30,000 | 658 / 56 / 135 | **1,122 / 450 / 802** | 228 / 204 / 218 | 222 / 220 / 225 |
+
+In the last row the front shares its thread with a storage server, and is full. It did 26,902 / 29,947 / 28,951 saves a second, and now does **25,425 / 29,006 / 24,673**. What is left there is the index of writes, and a second copy of each transaction's writes to fill in its versionstamp.
+The largest cost on that thread is older: proofs for early reads and the history's directory take about a fifth.
+
+## On separate machines
+
+The question for a small run: do `scripts/machines` work on real VMs, what does the sequencer carry for each save on a wide pipeline, and whom does a frozen resolver or proxy hold up? One host cannot say, since its processes share their cores and have no network.
