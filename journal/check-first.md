@@ -84,3 +84,54 @@ The largest cost on that thread is older: proofs for early reads and the history
 ## On separate machines
 
 The question for a small run: do `scripts/machines` work on real VMs, what does the sequencer carry for each save on a wide pipeline, and whom does a frozen resolver or proxy hold up? One host cannot say, since its processes share their cores and have no network.
+
+The run had 30 VMs: 20 for the pipeline with 2 cores, 6 for storage with 3, and 3 clients. It had 18a36365 in the `release` profile, default settings, TLS, a backup, and 1.8 GB of data, which fits in memory. The pipeline was 6 proxies, 3 resolvers and 2 teams.
+Each step ran once, and eca5f8b1 did not run beside it, so **this shows no gain in latency or rate**. Every answer was right, and all audits passed. The limit is 13 ms: 5.5 round trips at an idle ping of 2.2 ms, and a sync.
+
+| saves a second, all done | save p50; p99, ms | the sequencer's MB/s in; out | its bytes a save, both ways | its packets a second |
+|---|---|---|---|---|
+| 4,500 | 35; 68 | 1.3; 2.0 | 795 | 23,310 |
+| 12,000 | 39; 101 | 1.3; 2.0 | 290 | 22,648 |
+| 18,000 | 50; 448 | 1.3; 1.8 | 181 | 20,149 |
+
+**The sequencer's traffic no longer follows the saves.** It follows the rounds, and is mostly packets' headers. At 12,000 a second:
+
+| a save, ms | half of the clients | 90% | the last | the slowest 1% of the median client |
+|---|---|---|---|---|
+| queueing | 0.7 | 1.8 | 1.8 | 2.7 |
+| retries | 0 | 0 | 0 | 7.3 |
+| version | 11.2 | 18.4 | 18.4 | 31 |
+| reads 1 | 0.3 | 0.6 | 0.6 | 1.6 |
+| commit | 27 | 37 | 37 | 72 |
+| **a typical save** | 39 | 60 | 60 |  |
+| the slowest 1% begin at | 101 | 214 | 214 |  |
+
+| share of the machine | computing | sending: the kernel, and all else | withheld | idle | disk busy | event loop: median; busiest | packets a second | MB/s in; out; to disk | ping p50; p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 client | 26% | 27% | 15% | 32% | 0% |  | 16,959 | 28; 19.8; 0.0 | 2.7; 24 |
+| 8 log | 8% | 31% | 28% | 32% | 22% | 27%; 29% | 6,851 | 19.8; 19.5; 21 | 3.4; 25 |
+| 6 proxy | 11% | 37% | 7% | 46% | 0% | 31%; 34% | 11,095 | 16.3; 35; 0.0 | 2.1; 13.9 |
+| 3 resolver | 9% | 26% | 3% | 62% | 0% | 24%; 26% | 6,191 | 4.8; 0.6; 0.0 | 1.8; 16.6 |
+| 1 sequencer | 8% | 48% | 14% | 30% | 0% | 30%; 30% | 22,648 | 1.3; 2.0; 0.0 | 3.6; 26 |
+| 1 sink | 3% | 15% | 4% | 77% | 0% |  | 1,045 | 37; 0.0; 0.0 | 3.2; 39 |
+| 2 spare | 1% | 5% | 4% | 90% | 0% | 3%; 5% | 448 | 0.2; 0.1; 0.0 | 2.3; 14.1 |
+| 6 storage | 10% | 23% | 17% | 50% | 1% | 37%; 41% | 7,529 | 20; 14.5; 6.8 | 2.5; 24 |
+
+Of a commit's 25 ms at a proxy, verdicts and the logs' word took 5.6, the wait for a round 0.5, the append 9.3 and earlier batches 1.9. The slowest client's host withheld 31% of its cores, and one log's 60%.
+
+**Packets are what is left.** The sequencer's machine spent half its time in the kernel and the tunnel, at any rate, since rounds lengthen only with the event loops' load, and those were 30% busy. Its ping was 3.1 to 6.2 ms, against 2.2 elsewhere, and each save passes through it six times.
+
+A fourth step of 50 s at 12,000 a second had three faults. No second had under 10,600 saves, and the longest gap in commits was 112 ms.
+
+| fault | what followed |
+|---|---|
+| A resolver frozen for 6 s | It was dismissed after 0.56 s, with no recovery. The rate and p99 stayed within the step's noise |
+| A proxy frozen for 6 s | **A recovery** after 1.0 s, for "a broken link" of the log whose host withheld 56% of its cores. p99 rose to 372 ms. We have not traced it |
+| A log killed | One recovery |
+
+## What comes next
+
+1. **Rounds that follow the network.** A machine whose kernel is half busy should count as loaded. That is the cheapest change, and should come before the next run at full size.
+2. **The order team,** which takes appends, read versions and answers off the sequencer. `FollowCuts` is already a stream that resolvers pull, so order logs can serve it.
+3. **One write of each payload.** The plan syncs a payload to a spool, and writes it again in its batch. Instead the log can sync it as a frame of its segment, and later file only the decision, with the places of its payloads. A batch on disk is then assembled when it is read, and repair still writes whole batches, as frames of today.
+   With one team, the cut and its payloads share a write, which keeps a lone front's single sync. The holders in an order must then be exact, and a log must be able to fetch a payload from its team.
