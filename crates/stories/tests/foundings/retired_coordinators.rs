@@ -295,3 +295,19 @@ fn three_restarts_with_an_empty_coordinator_wait_for_a_word_that_cannot_be_given
         expect(cluster, story, "kept").await;
     });
 }
+
+#[test]
+fn restarts_with_whole_disks_need_no_word() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        story.operator.confirms_starts.set(false);
+        set(&application(cluster), "kept").await;
+        for count in [3, 4, 5] {
+            let nodes = &cluster.nodes()[..count];
+            nodes.iter().for_each(|node| cluster.take_down(node));
+            nodes.iter().for_each(|node| start(cluster, node));
+            let database = application(cluster);
+            story.within(10 * SECOND, "commit", set(&database, "kept")).await.unwrap();
+        }
+        expect(cluster, story, "kept").await;
+    });
+}
