@@ -81,6 +81,19 @@ A profile put about 8% of that thread in the candidates. 2017af21 made three cha
 In the last row the front shares its thread with a storage server, and is full. It did 26,902 / 29,947 / 28,951 saves a second, and now does **25,425 / 29,006 / 24,673**. What is left there is the index of writes, and a second copy of each transaction's writes to fill in its versionstamp.
 The largest cost on that thread is older: proofs for early reads and the history's directory take about a fifth.
 
+## A wide pipeline on one host
+
+The same two commits by themselves, with `--nodes 26 --pipeline-nodes 20 --unpinned`, which gives 6 proxies, 3 resolvers and 2 teams. **There is no gain here,** where no link is full and no resolver is slow: work moves from the sequencer to the others.
+
+| | at 2,000 a second: before | after | at 15,000: before | after |
+|---|---|---|---|---|
+| a save's median, ms | 13.2 / 14.0 / 13.0 | 13.2 / 14.3 / 13.1 | 22.9 / 27.4 / 20.1 | 23.3 / 22.5 / 19.3 |
+| its p99 | 19 / 28 / 16 | 18 / 27 / 17 | 51 / 70 / 42 | 50 / 48 / 40 |
+| the sequencer's cores | 0.66 / 0.64 / 0.66 | 0.59 / 0.59 / 0.59 | 0.63 / 0.59 / 0.65 | 0.56 / 0.57 / 0.60 |
+| servers' µs a save | 3,978 / 3,813 / 3,878 | 4,141 / 3,942 / 4,055 | 736 / 657 / 717 | 740 / 720 / 755 |
+
+At a low rate, a wide pipeline takes over twice as long as a lone front. That is the price of having the roles there before the load.
+
 ## On separate machines
 
 The question for a small run: do `scripts/machines` work on real VMs, what does the sequencer carry for each save on a wide pipeline, and whom does a frozen resolver or proxy hold up? One host cannot say, since its processes share their cores and have no network.

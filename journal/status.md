@@ -6,7 +6,7 @@
 ## Worst first
 
 1. **An old loss was found, and is only partly fixed:** [revived-run-erases-successors](bugs/revived-run-erases-successors.md). Nodes that booted beside a revived run erased their stores and snapshots. Booting nodes are now safe. Requests to proxies still name no run, so a running node could be misled.
-2. **No gain of the new pipeline is proven.** On 30 VMs the sequencer's bytes no longer follow the load, but it handles over 20,000 packets a second at any rate, and a save took 35 to 50 ms against a limit of 13. A frozen proxy there led to a recovery, which is not traced. See [check-first](check-first.md#on-separate-machines).
+2. **No gain of the new pipeline in rate or latency is proven.** A wide one on one host is level with the old, for 4% more CPU. On 30 VMs the sequencer's bytes no longer follow the load, but it handles over 20,000 packets a second at any rate, and a save took 35 to 50 ms against a limit of 13. A frozen proxy there led to a recovery, which is not traced. See [check-first](check-first.md#on-separate-machines).
 3. **Five nodes past saturation do about 12% less than eca5f8b1:** 25,400 saves a second of 30,000 offered, against 29,000. The other five cases are within 5%, or better.
 4. **Losses and leaks that are still open:** no-tls-trusts-everyone, unheard-detach-undoes-revocation, upgrade-adopts-foreign-store, held-logs-not-copied and moved-coordinator-is-needed. A crash still loses deleted log files, and a restore beside an expiry only asks first.
 5. **`faults/short_run` can fail by chance,** in about 3% of runs by estimate: [margin-leaves-snapshots-out](bugs/margin-leaves-snapshots-out.md). The bug is in eca5f8b1 too.
