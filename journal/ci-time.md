@@ -1,7 +1,7 @@
 # What CI's time goes to
 
 **As it stands:** `scripts/run-tests` starts every job of `.ci/run` as soon as it can. A test binary that sees the real clock gets cores of its own, up to five eighths of the machine,
-and the builds, lints and simulated tests share the rest. Each run ends with a table of every job's start, length and CPU time. The aim is 20 minutes on 32 idle cores, from a fresh clone.
+and the builds, lints and simulated tests share the rest. Each run ends with a table of every job's start, length and CPU time. The aim is 20 minutes on 32 idle cores, from a fresh clone. [The status](status.md#what-the-code-has-passed) has the times.
 
 ## The problem
 

@@ -27,7 +27,10 @@
 
 ## What the code has passed
 
-The result of the last full run is yet to be recorded.
+| `.ci/run` in a fresh clone | took | outcome |
+|---|---|---|
+| 18a36365, beside other work | 27 minutes | Every test passed. We stopped its mutant, whose search was slow, and saw the model catch it by hand |
+| 6f509702, on 32 idle cores | 18 minutes 15 s | Every test passed. Its mutant did not compile, as at eca5f8b1, and so ended early. It is mended, and others may be broken likewise |
 
 | sweep | commit | failed |
 |---|---|---|
