@@ -31,6 +31,7 @@
 |---|---|---|
 | 18a36365, beside other work | 27 minutes | Every test passed. We stopped its mutant, whose search was slow, and saw the model catch it by hand |
 | 6f509702, on 32 idle cores | 18 minutes 15 s | Every test passed. Its mutant did not compile, as at eca5f8b1, and so ended early. It is mended, and others may be broken likewise |
+| fca51603, likewise | **18 minutes 41 s** | Everything passed, with a mutant that an early seed catches. Only the journal has changed since |
 
 | sweep | commit | failed |
 |---|---|---|
