@@ -38,6 +38,7 @@
 | 2,000 fresh seeds | 25f6ea34 | none |
 | 600 of `--contended`, and 300 again | before and at 58224fc5 | none |
 | 3,200 fresh seeds in each run of CI | | none |
+| 3,500 fresh seeds | fca51603 | none |
 
 Many new mutants have only been seen to apply: those of salvage, of the witness, of revived runs and of the layers, the nine that were ported to the new pipeline, and `races-every-check-whole`. **A drawn mutant that survives now fails CI,** so they should be run.
 The three new tests of log folders were never seen to fail, although their bugs' files say so. The `stop-and-restart` scenario has not been run.
