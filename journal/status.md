@@ -5,6 +5,9 @@
 
 ## Worst first
 
+**One fresh seed of 8,500 fails, and is not traced. It may be a loss.** With `ledgerline-sim --seed 7307509` at fca51603, the cluster does not heal: it waits for a copy of 28 shards, whose three owners run with stores that lack them.
+We do not know whether the bug is new. It has no bug file yet. At that rate, a run of CI has about a third's chance of meeting it, though one failure says little of the rate.
+
 1. **An old loss was found, and is only partly fixed:** [revived-run-erases-successors](bugs/revived-run-erases-successors.md). Nodes that booted beside a revived run erased their stores and snapshots. Booting nodes are now safe. Requests to proxies still name no run, so a running node could be misled.
 2. **No gain of the new pipeline in rate or latency is proven.** A wide one on one host is level with the old, for 4% more CPU. On 30 VMs the sequencer's bytes no longer follow the load, but it handles over 20,000 packets a second at any rate, and a save took 35 to 50 ms against a limit of 13. A frozen proxy there led to a recovery, which is not traced. See [check-first](check-first.md#on-separate-machines).
 3. **Five nodes past saturation do about 12% less than eca5f8b1:** 25,400 saves a second of 30,000 offered, against 29,000. The other five cases are within 5%, or better.
@@ -38,7 +41,7 @@
 | 2,000 fresh seeds | 25f6ea34 | none |
 | 600 of `--contended`, and 300 again | before and at 58224fc5 | none |
 | 3,200 fresh seeds in each run of CI | | none |
-| 3,500 fresh seeds | fca51603 | none |
+| 8,500 fresh seeds | fca51603 | **one:** 7307509, as above |
 
 Many new mutants have only been seen to apply: those of salvage, of the witness, of revived runs and of the layers, the nine that were ported to the new pipeline, and `races-every-check-whole`. **A drawn mutant that survives now fails CI,** so they should be run.
 The three new tests of log folders were never seen to fail, although their bugs' files say so. The `stop-and-restart` scenario has not been run.
@@ -79,7 +82,7 @@ A second reader read all of these, and ran none. † marks a change that was not
 
 ## Next
 
-1. Let rounds follow the network's load, and run at full size beside the skeleton.
+1. Trace seed 7307509. Then let rounds follow the network's load, and run at full size beside the skeleton.
 2. Build the order team, with [one write of each payload](check-first.md#what-comes-next).
 3. Have requests to proxies name their run, and count snapshots in `failures_survivable`.
 4. The failure detector and the admission rule.
