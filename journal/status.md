@@ -5,8 +5,9 @@
 
 ## Worst first
 
-**One fresh seed of 8,500 fails, and is not traced. It may be a loss.** With `ledgerline-sim --seed 7307509` at fca51603, the cluster does not heal: it waits for a copy of 28 shards, whose three owners run with stores that lack them.
-We do not know whether the bug is new. It has no bug file yet. At that rate, a run of CI has about a third's chance of meeting it, though one failure says little of the rate.
+**One fresh seed of 8,500 fails, and its cause is not found. It looks like a loss.** With `ledgerline-sim --seed 7307509` at fca51603, the cluster does not heal: it waits for a copy of 28 shards, whose three owners run with stores that lack them.
+In the trace, all three owners run without their volumes for 47 s, by the mistake `BlankStores`. When the volumes return, the logs no longer reach back to them, although the trim point should have stayed.
+We do not know why, or whether the bug is new. It has no bug file yet. At that rate, a run of CI has about a third's chance of meeting it, though one failure says little of the rate.
 
 1. **An old loss was found, and is only partly fixed:** [revived-run-erases-successors](bugs/revived-run-erases-successors.md). Nodes that booted beside a revived run erased their stores and snapshots. Booting nodes are now safe. Requests to proxies still name no run, so a running node could be misled.
 2. **No gain of the new pipeline in rate or latency is proven.** A wide one on one host is level with the old, for 4% more CPU. On 30 VMs the sequencer's bytes no longer follow the load, but it handles over 20,000 packets a second at any rate, and a save took 35 to 50 ms against a limit of 13. A frozen proxy there led to a recovery, which is not traced. See [check-first](check-first.md#on-separate-machines).
