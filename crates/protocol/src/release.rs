@@ -130,3 +130,8 @@ pub enum Incompatible {
     )]
     TooNew(Release, ProtocolVersion),
 }
+
+#[test]
+fn a_release_is_numbered_after_its_protocol() {
+    assert_eq!(env!("CARGO_PKG_VERSION_MINOR"), crate::codec::PROTOCOL_VERSION.to_string());
+}
