@@ -19,7 +19,7 @@ use futures::{Stream, TryStreamExt, future::try_join_all, stream};
 use ledgerline_client::{Database, KeyRange, Scan, Transaction, key_after};
 
 use crate::{
-    Error, Result, range_of,
+    Error, Result, Row, range_of,
     tuple::{Subspace, pack, unpack},
     update::update,
 };
@@ -120,6 +120,22 @@ impl BlobStore {
 
     pub async fn open(&self, transaction: &Transaction, name: &str) -> Result<Option<Blob>> {
         transaction.get(self.name_key(name)).await?.as_deref().map(Blob::decode).transpose()
+    }
+
+    /// Up to `limit` blobs in the order of their names, from where an earlier page has ended.
+    pub async fn list(
+        &self,
+        transaction: &Transaction,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<(String, Blob)>> {
+        let mut range = range_of(&self.space.subspace(&NAMES));
+        range.begin = after.map_or(range.begin, |name| key_after(&self.name_key(name)));
+        let rows = transaction.get_range(Scan::from(range).limit(limit)).await?.rows;
+        let named = |(key, value): &Row| {
+            Ok((self.space.unpack::<(u16, String)>(key)?.1, Blob::decode(value)?))
+        };
+        rows.iter().map(named).collect()
     }
 
     /// So many `bytes` from `offset` on, or fewer where the blob ends. Fails with

@@ -122,16 +122,31 @@ impl JobQueue {
 
     /// Like [`Self::take`], but leases as many due jobs as [`Self::claim_many`], and at least one.
     pub async fn take_many(&self, limit: usize, lease: Duration) -> Result<Vec<Lease>> {
-        let limit = limit.max(1);
+        self.take_within(Duration::MAX, limit, lease).await
+    }
+
+    /// Like [`Self::take_many`], but returns no jobs if none is due after `patience`. Unlike a timeout around that,
+    /// it never gives up on a claim, and so uses up no delivery.
+    pub async fn take_within(
+        &self,
+        patience: Duration,
+        limit: usize,
+        lease: Duration,
+    ) -> Result<Vec<Lease>> {
+        let (limit, runtime) = (limit.max(1), self.database.runtime());
+        let began = runtime.now();
         loop {
+            let is_last = runtime.now() - began >= patience;
             let look =
                 self.database.try_run(|tx| async move { self.look(&tx, limit, lease).await });
             let (next_due, woken) = match look.await? {
                 Found::Jobs(leases) => return Ok(leases),
+                Found::Nothing { .. } if is_last => return Ok(Vec::new()),
                 Found::Nothing { next_due, woken } => (next_due, woken),
             };
             let wait = Duration::from_micros(next_due.saturating_sub(self.after(Duration::ZERO)));
-            if let Ok(Err(error)) = self.database.runtime().timeout(wait.min(WAIT_MAX), woken).await
+            let left = patience.saturating_sub(runtime.now() - began);
+            if let Ok(Err(error)) = runtime.timeout(wait.min(left).min(WAIT_MAX), woken).await
                 && error.kind() == ErrorKind::Fatal
             {
                 return Err(error.into());
@@ -216,8 +231,19 @@ impl JobQueue {
 
     /// The dead letters that were pushed first.
     pub async fn dead_letters(&self, transaction: &Transaction, limit: usize) -> Result<Vec<Job>> {
-        let scan = Scan::from(range_of(&self.space.subspace(&DEAD))).limit(limit);
-        let rows = transaction.get_range(scan).await?.rows;
+        self.dead_letters_after(transaction, None, limit).await
+    }
+
+    /// Like [`Self::dead_letters`], from where an earlier page has ended.
+    pub async fn dead_letters_after(
+        &self,
+        transaction: &Transaction,
+        after: Option<JobId>,
+        limit: usize,
+    ) -> Result<Vec<Job>> {
+        let mut range = range_of(&self.space.subspace(&DEAD));
+        range.begin = after.map_or(range.begin, |id| key_after(&self.space.pack(&(DEAD, id))));
+        let rows = transaction.get_range(Scan::from(range).limit(limit)).await?.rows;
         let jobs = rows.into_iter().map(|(key, _)| async move {
             let (_, id): (u16, JobId) = self.space.unpack(&key)?;
             let deliveries = State::decode(&self.row(transaction, STATES, id).await?)?.deliveries;

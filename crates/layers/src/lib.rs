@@ -5,6 +5,7 @@
 //! layers, and the application's own keys, can change together atomically. The exceptions are the
 //! calls that outlast a transaction, such as building an index or waiting for a job.
 
+mod any_value;
 pub mod blobs;
 mod client;
 mod elements;

@@ -43,6 +43,9 @@ pub enum Error {
         "the store's history no longer passes through this cursor: sync afresh, without a cursor"
     )]
     SyncAfresh,
+    /// The application's own error, from its [`Codec`](crate::records::Codec).
+    #[error("{0}")]
+    Codec(Arc<dyn std::error::Error + Send + Sync>),
 }
 
 impl Error {
@@ -55,6 +58,7 @@ impl Error {
             | Self::Refused(_)
             | Self::IndexNotBuilt { .. }
             | Self::Duplicate { .. }
+            | Self::Codec(_)
             | Self::SyncAfresh => false,
         }
     }

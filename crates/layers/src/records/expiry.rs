@@ -4,12 +4,28 @@ use std::time::Duration;
 
 use futures::future::try_join;
 
-use super::{Page, RecordStore, batches::Chore};
-use crate::{Error, Result, Store, Transaction};
+use super::{
+    IndexId, Page, RecordStore,
+    batches::Chore,
+    entries::{Entries, id_in},
+};
+use crate::{Error, Result, Store, Transaction, tuple};
 
 const BATCHES_AT_ONCE: usize = 16;
 
 impl<R> RecordStore<R> {
+    /// A record with a time of any other type would stay for ever. A null says that it should.
+    pub(super) fn check_expiry(&self, entries: &Entries) -> Result<()> {
+        let Some(index) = self.schema.expiry else { return Ok(()) };
+        let mut times = entries.rows().filter(|entry| id_in(entry) == Some(index));
+        match times.all(|entry| tuple::unpack::<(IndexId, Option<i128>)>(entry).is_ok()) {
+            true => Ok(()),
+            false => Err(Error::Refused(format!(
+                "index {index} is for expiry, so its values must be whole milliseconds since 1970"
+            ))),
+        }
+    }
+
     /// Deletes each record whose time in [`Record::EXPIRY_INDEX`](super::Record::EXPIRY_INDEX) is `now` or earlier,
     /// counted from 1970, in transactions of its own. A record that is renewed meanwhile stays. Returns how many it
     /// has deleted, which leaves out those of a commit whose outcome it never learned.

@@ -6,25 +6,42 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use ledgerline_client::{
     self as client, ChangeFeed, ChangeFeedError, Database, ErrorKind, Key, KeyRange, MutationKind,
-    Position, Version,
+    Position,
 };
 
 use super::{
-    CHANGE_COUNT, CHANGES, Cursor, RecordStore, Schema, Slot,
+    CHANGE_COUNT, CHANGES, LastSync, RecordStore, Schema, Slot, SyncPosition,
     slot::{Head, Stored},
 };
 use crate::{
-    Error, Result, packed_elements, range_of,
+    Error, Result, Transaction, packed_elements, range_of,
     tuple::{self, Subspace},
 };
 
 /// A follower looks again after this long, since a `destroy` or a restore may leave the counter as it was.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
-/// A follower's place in one store: the arguments of [`RecordStore::changes_since`].
-pub type LastSync = (Cursor, Version);
-
 impl<R> RecordStore<R> {
+    /// Up to `limit` records that have changed since `last`, with where to go on from.
+    /// Without `last`, it begins with all that the store has.
+    pub async fn changed_records(
+        &self,
+        tx: &impl Transaction,
+        last: Option<LastSync>,
+        limit: usize,
+    ) -> Result<(Vec<Slot<R>>, LastSync)> {
+        let last = last.filter(|&last| last != SyncPosition::START.into());
+        let changes = match last {
+            Some(last) => self.changes_since(tx, last, limit).await?,
+            None => self.changes(tx, None, limit).await?,
+        };
+        let Some(cursor) = changes.last().map(|it| it.at).or(last.map(|it| it.0)) else {
+            return Ok((Vec::new(), SyncPosition::START.into()));
+        };
+        let loads = Vec::from_iter(changes.iter().map(|it| self.load(tx, it.at.id)));
+        Ok((try_join_all(loads).await?, (cursor, tx.read_version().await?)))
+    }
+
     /// Waits until records have changed since `last`, and returns up to `limit` of them, with where to go on from.
     /// Without `last`, it begins with all that the store has. Safe to cancel.
     pub async fn next_changes(
@@ -33,22 +50,34 @@ impl<R> RecordStore<R> {
         last: Option<LastSync>,
         limit: usize,
     ) -> Result<(Vec<Slot<R>>, LastSync)> {
+        self.changes_within(Duration::MAX, database, last, limit).await
+    }
+
+    /// Like [`Self::next_changes`], but returns no records if none has changed after `patience`.
+    pub async fn changes_within(
+        &self,
+        patience: Duration,
+        database: &Database,
+        last: Option<LastSync>,
+        limit: usize,
+    ) -> Result<(Vec<Slot<R>>, LastSync)> {
+        let runtime = database.runtime();
+        let began = runtime.now();
         loop {
+            let is_last = runtime.now() - began >= patience;
             let look = |tx: client::Transaction| async move {
-                let changes = match last {
-                    Some(last) => self.changes_since(&tx, last, limit.max(1)).await?,
-                    None => self.changes(&tx, None, limit.max(1)).await?,
-                };
-                let Some(newest) = changes.last() else {
-                    return Ok::<_, Error>(Err(tx.snapshot().watch(self.key(&CHANGE_COUNT))));
-                };
-                let loads = Vec::from_iter(changes.iter().map(|it| self.load(&tx, it.at.id)));
-                Ok(Ok((try_join_all(loads).await?, (newest.at, tx.read_version().await?))))
+                let news = self.changed_records(&tx, last, limit.max(1)).await?;
+                Ok::<_, Error>(match news.0.is_empty() && !is_last {
+                    true => Err(tx.snapshot().watch(self.key(&CHANGE_COUNT))),
+                    false => Ok(news),
+                })
             };
             let woken = match database.try_run(look).await? {
                 Ok(news) => return Ok(news),
-                Err(woken) => database.runtime().timeout(WAIT_MAX, woken).await,
+                Err(woken) => woken,
             };
+            let left = patience.saturating_sub(runtime.now() - began);
+            let woken = runtime.timeout(left.min(WAIT_MAX), woken).await;
             if let Ok(Err(error)) = woken
                 && error.kind() == ErrorKind::Fatal
             {

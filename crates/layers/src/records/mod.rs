@@ -38,6 +38,7 @@ mod schema;
 mod slot;
 mod stragglers;
 mod sync;
+mod sync_position;
 mod totals;
 mod unique;
 mod wholeness;
@@ -45,18 +46,20 @@ mod write;
 
 use bytes::Bytes;
 pub use entries::IndexEntries;
-pub use feed::{ChangedRecord, LastSync, RecordChanges, RecordFeed, RecordFeedError};
+pub use feed::{ChangedRecord, RecordChanges, RecordFeed, RecordFeedError};
 use futures::future::try_join3;
 pub use index_checks::IndexChecks;
 pub use index_state::IndexProgress;
 use ledgerline_client::Error as ClientError;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp};
-pub use query::{AnyValue, Continuation, Page};
+pub use query::{Continuation, Page};
 pub use schema::{Codec, Indexes, Schema};
 pub use slot::Slot;
 use slot::{Head, Stored};
+pub use sync_position::{LastSync, SyncPosition};
 pub use totals::Total;
 
+pub use crate::any_value::AnyValue;
 use crate::{
     Claims, Error, Result, Row, Scan, Transaction, ensure,
     tuple::{self, Subspace, TuplePack},

@@ -11,7 +11,7 @@ use crate::{
     Error, Result, Row, Scan, Transaction,
     elements::{NESTED, packed_elements},
     range_of,
-    tuple::{self, Element, PackError, PackResult, TupleDepth, TuplePack, TupleUnpack},
+    tuple::{self, PackError, TuplePack, TupleUnpack},
 };
 
 /// Some of a query's results.
@@ -39,16 +39,6 @@ impl FromStr for Continuation {
     fn from_str(text: &str) -> Result<Self> {
         let bytes = hex::decode(text).map_err(|_| Error::Refused("that is no continuation".into()));
         Ok(Self(bytes?.into()))
-    }
-}
-
-/// An entry's value of whatever type, for a program that does not know it beforehand.
-#[derive(Clone, Debug, PartialEq)]
-pub struct AnyValue(pub Element<'static>);
-
-impl<'a> TupleUnpack<'a> for AnyValue {
-    fn unpack(input: &'a [u8], depth: TupleDepth) -> PackResult<(&'a [u8], Self)> {
-        Element::unpack(input, depth).map(|(rest, value)| (rest, Self(value.into_owned())))
     }
 }
 

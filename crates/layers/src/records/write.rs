@@ -58,7 +58,9 @@ impl<R> RecordStore<R> {
         new: Option<&R>,
     ) -> Result<Replacement> {
         let record = new.map(|new| self.schema.encode(new)).transpose()?;
-        self.with_list(id, old, record, self.schema.entries(new)?)
+        let entries = self.schema.entries(new)?;
+        self.check_expiry(&entries)?;
+        self.with_list(id, old, record, entries)
     }
 
     /// The renewal of the record's entries, unless they are current. Encoding the record again would lose whatever

@@ -11,7 +11,7 @@ use ledgerline_layers::{
         AnyValue, Codec, Continuation, IndexEntries, IndexId, Indexes, Page, RecordId, RecordStore,
         Schema, Total,
     },
-    tuple::{Element, pack, unpack},
+    tuple::{pack, unpack},
 };
 
 use super::run;
@@ -134,7 +134,7 @@ fn bounds_that_could_never_find_an_entry_are_refused() {
             assert_eq!(ids(scan).await.unwrap(), expected);
         }
         let any = files.entries::<AnyValue>(&tx, files.index_equal(BY_FOLDER, "ab")).await;
-        assert_eq!(any.unwrap(), [(AnyValue(Element::String("ab".into())), 4)]);
+        assert_eq!(any.unwrap(), [(AnyValue::Text("ab".into()), 4)]);
     });
 }
 
