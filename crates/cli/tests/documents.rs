@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "these tests run on the real clock")]
 
 use std::{
+    ffi::OsString,
     fs,
     net::TcpListener,
     os::unix::process::CommandExt,
@@ -43,6 +44,10 @@ fn steps(markdown: &str) -> Vec<Step> {
 /// Plays the steps in one shell, in an empty folder. No command may fail, and each step must print
 /// what is shown, in order. The reader's first terminal, with `ledgerline dev`, is a child process.
 fn play(markdown: &str) {
+    play_with(markdown, []);
+}
+
+fn play_with(markdown: &str, variables: impl IntoIterator<Item = (OsString, OsString)>) {
     let (steps, dir) = (steps(markdown), TempDir::new().unwrap());
     let mut script = String::new();
     for step in &steps {
@@ -63,6 +68,7 @@ fn play(markdown: &str) {
     let output = fs::File::create(&log).unwrap();
     let mut shell = Command::new("timeout");
     shell.args([TIME_LIMIT, "bash", "-e", "-c", &script]).current_dir(&dir).env_clear();
+    shell.envs(variables);
     shell.env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()));
     shell.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output);
     let mut shell = shell.process_group(0).spawn().unwrap();
@@ -113,6 +119,50 @@ fn the_readmes_session_works_as_written() {
     let section = readme.split("\n## ").find(|section| section.starts_with("Use it")).unwrap();
     let dev = format!("ledgerline dev --base-port {}", free_ports());
     play(&adapted(section, &[("cargo run --release -- dev", &dev), ("target/release/", "")]));
+}
+
+/// Plays the steps after making `$SOURCE` a small clone of this tree, with a wheel of this build.
+/// pip and cargo keep their settings, and nothing tells a program where to find a library or a cluster.
+fn play_with_clone(name: &str, markdown: &str) {
+    let (root, built) = (root(), Path::new(LEDGERLINE).parent().unwrap());
+    // With one place and one date, cargo keeps one checkout for each state of the tree.
+    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let clone = format!(
+        "```sh
+        export SOURCE={source:?} GIT_AUTHOR_DATE=@1000000000 GIT_COMMITTER_DATE=@1000000000
+        rm -rf $SOURCE && mkdir -p $SOURCE/target/packages
+        cp -r {root:?}/{{.gitignore,Cargo.*,crates,examples,rust-toolchain.toml}} $SOURCE
+        git -C $SOURCE init --quiet && git -C $SOURCE add Cargo.toml crates/{{client,layers,protocol,rpc,runtime}}
+        git -C $SOURCE -c user.name=test -c user.email=test@example.invalid commit --quiet --message=test
+        {root:?}/scripts/package-wheel {built:?} $SOURCE/target/packages {}\n```",
+        env!("CARGO_PKG_VERSION")
+    );
+    let dev = format!("ledgerline dev --base-port {} ", free_ports());
+    let is_hint =
+        |name: &str| ["LD_", "FDB_", "LEDGERLINE_", "PYTHON"].iter().any(|it| name.starts_with(it));
+    let variables = std::env::vars_os().filter(|(name, _)| !is_hint(&name.to_string_lossy()));
+    play_with(&(clone + &adapted(markdown, &[("ledgerline dev ", &dev)])), variables);
+}
+
+#[test]
+fn the_application_guide_works_as_written() {
+    let guide = fs::read_to_string(root().join("docs/applications.md")).unwrap();
+    // Without optimisation, and with this tree's compiler and versions of dependencies.
+    let build = "cp $SOURCE/{Cargo.lock,rust-toolchain.toml} rust
+        (cd rust && cargo build --quiet --config profile.dev.debug=false --target-dir $SOURCE-build)
+        install -D $SOURCE-build/debug/notes bin/notes";
+    let changes = [("cargo install --quiet --path rust --root .", build)];
+    play_with_clone("guide", &adapted(&guide, &changes));
+}
+
+#[test]
+fn the_wheel_passes_its_tests_as_the_guide_installs_it() {
+    let guide = fs::read_to_string(root().join("docs/applications.md")).unwrap();
+    let install = guide.split("\n## ").find(|section| section.starts_with("Install")).unwrap();
+    let tests = "```sh
+        venv/bin/pip install --quiet --requirement $SOURCE/examples/python/requirements.txt
+        venv/bin/python -m unittest discover --start-directory $SOURCE/crates/python/tests\n```";
+    play_with_clone("wheel", &format!("{install}{tests}"));
 }
 
 /// The guides' other commands need machines that we lack, so we check only their names and options.

@@ -1,4 +1,4 @@
-//! The Debian package and the tarball, built from this build's binary and library.
+//! The Debian packages and the tarball, built from this build's binary and library.
 
 use std::path::Path;
 

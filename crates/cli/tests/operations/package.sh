@@ -44,7 +44,10 @@ cc -I/usr/include/ledgerline -DFDB_USE_LATEST_API_VERSION "$(dirname "$0")/../..
     -pthread -L/usr/lib/ledgerline -lfdb_c -o client
 LD_LIBRARY_PATH=/usr/lib/ledgerline ./client ledgerline.cluster
 
+dpkg --install ledgerline-client_*.deb
 dpkg --purge ledgerline
+cc -DFDB_USE_LATEST_API_VERSION "$(dirname "$0")/../../../capi/tests/c/api_versions.c" -pthread -lfdb_c -o client
+./client ledgerline.cluster
 [[ ! -e /usr/bin/ledgerline && -n $(ls /var/lib/ledgerline/4500) && -e /etc/ledgerline/ledgerline.pem ]]
 
 tar -xzf ledgerline-*.tar.gz --strip-components=1 -C /usr/local
