@@ -22,12 +22,12 @@ class Note(NamedTuple):
 
 
 # rust/src/main.rs has the same encoding and indexes.
-BY_TITLE = ll.Index[Note](0, tuple[str, str], lambda note: (note.user, note.title), unique=True)
-BY_USER = ll.Index[Note](1, str, lambda note: note.user, amount=lambda note: len(note.body.encode()))
+BY_TITLE: ll.Index[Note] = ll.Index(0, tuple[str, str], lambda note: (note.user, note.title), unique=True)
+BY_USER: ll.Index[Note] = ll.Index(1, str, lambda note: note.user, amount=lambda note: len(note.body.encode()))
 NOTES = ll.RecordStore("notes", ll.Schema(ll.pack, lambda packed: Note(*ll.unpack(packed)), [BY_TITLE, BY_USER]))
 
 # Under each note's id, its user and its words.
-BY_WORD = ll.Index[tuple[str, ...]](0, tuple[str, str], lambda entry: [(entry[0], word) for word in entry[1:]])
+BY_WORD: ll.Index[tuple[str, ...]] = ll.Index(0, tuple[str, str], lambda entry: [(entry[0], word) for word in entry[1:]])
 SEARCH = ll.RecordStore("search", ll.Schema(ll.pack, ll.unpack, [BY_WORD]))
 SEARCH_POSITION = ll.pack(("search position",))
 
