@@ -330,6 +330,7 @@ fn role_names(role: Role) -> &'static [&'static str] {
         Role::Proxy => &["commit_proxy", "grv_proxy"],
         Role::Resolver => &["resolver"],
         Role::Log => &["log"],
+        Role::Order => &[],
         Role::Storage => &["storage"],
         Role::Distributor => &["data_distributor"],
     }

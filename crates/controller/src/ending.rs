@@ -12,11 +12,17 @@
 //! no read version. The generation ends just before the first number that no answering member of
 //! its team holds. Batches up to there that were never acknowledged are kept, which is allowed:
 //! they hold only transactions that had passed the resolvers.
+//!
+//! With an order team, an acknowledged batch may be in parts: its decision on three order logs, and all its payloads on
+//! the same three of its own team. The order team's witness then has the decision, and the other team's can make the
+//! batch once it is sealed again with that.
+
+use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
     BatchId, LogSet,
     limits::COPIES,
-    messages::log::{Memory, SealReply},
+    messages::log::{Decision, Memory, SealReply},
 };
 
 /// One team's answers, by member. A machine that is declared lost counts as a blank one.
@@ -58,6 +64,15 @@ pub fn is_quorum_lost(team: &SealReplies) -> bool {
 /// Where the generation ends. `None` until every team has a witness.
 pub fn decide(logs: &LogSet, teams: &[SealReplies]) -> Option<Ending> {
     teams.iter().all(has_witness).then(|| of_what_is_held(logs, teams))
+}
+
+/// The order team's decisions for the tail, if any of them lies beyond the `ending`.
+pub fn unmade(teams: &[SealReplies], ending: &Ending) -> Vec<Decision> {
+    let decisions = teams.iter().flatten().flatten().flat_map(|reply| &reply.decisions);
+    let mut by_id = BTreeMap::from_iter(decisions.map(|it| (it.batch_id, it)));
+    let is_any_beyond = by_id.last_key_value().is_some_and(|(id, _)| *id > ending.end());
+    by_id.retain(|id, _| is_any_beyond && *id > ending.watermark);
+    by_id.into_values().cloned().collect()
 }
 
 /// The ending that the replies so far give. Without a witness in every team, it may drop batches

@@ -47,7 +47,7 @@ impl Controller {
         generation: &Generation,
     ) -> Option<Generation> {
         let Generation { sequencer, proxies, resolvers, logs, .. } = generation;
-        let (runtime, teams) = (&self.host.runtime, logs.teams.len());
+        let (runtime, teams) = (&self.host.runtime, logs.batch_teams().len());
         let present = Shape::of(generation);
         let is_provoked = provoke("controller: changed the front for no reason")
             && runtime.random_below(PROVOKED_ONE_IN) == 0;

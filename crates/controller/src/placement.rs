@@ -34,6 +34,8 @@ pub struct Placement {
     pub proxies: Vec<Process>,
     pub resolvers: Vec<ResolverPartition>,
     pub teams: Vec<LogTeam>,
+    /// It is the last of `teams`.
+    pub has_order_team: bool,
 }
 
 /// How far a placement is from ideal, worst flaws first. Only lasting facts count, so that a change
@@ -76,7 +78,13 @@ struct Drawbacks {
 impl Placement {
     pub fn of(generation: &Generation) -> Self {
         let Generation { sequencer, proxies, resolvers, logs, .. } = generation.clone();
-        Self { sequencer, proxies, resolvers, teams: logs.teams }
+        Self {
+            sequencer,
+            proxies,
+            resolvers,
+            teams: logs.teams,
+            has_order_team: logs.has_order_team,
+        }
     }
 
     /// `None` without three machines that can be logs.
@@ -142,7 +150,9 @@ impl Placement {
                 && drawbacks(member)
                     < Drawbacks { blame: Charge::Stuck.blame(), ..Drawbacks::default() }
         };
-        let mut teams = assignment.assign_teams(roster, shape.teams, rank_as_log, is_spare)?;
+        let team_count = shape.teams_of_all_kinds(roster, cluster_state);
+        let mut teams = assignment.assign_teams(roster, team_count, rank_as_log, is_spare)?;
+        let has_order_team = teams.len() > shape.teams;
 
         // The front needs no room on its disk, so it leaves the last nodes that have some to the fourth logs.
         let is_log = |member: &Member| teams.iter().flatten().any(|log| log == member.process());
@@ -194,7 +204,7 @@ impl Placement {
             Some(old) if old.len() == resolvers.len() => in_same_ranges(old, &resolvers),
             _ => in_new_ranges(roster, cluster_state, resolvers),
         };
-        Some(Self { sequencer, proxies, resolvers, teams })
+        Some(Self { sequencer, proxies, resolvers, teams, has_order_team })
     }
 
     pub fn flaws(&self, roster: &Roster, cluster_state: &ClusterState) -> Flaws {
@@ -208,6 +218,7 @@ impl Placement {
         let members = || roles.keys().filter_map(|address| roster.get(address));
         let logs = self.teams.iter().flatten().filter_map(|log| roster.get(&log.address));
         let stand_ins = roster.stand_ins();
+        let wants_order_team = shape.teams_of_all_kinds(roster, cluster_state) > shape.teams;
         Flaws {
             draining: members().filter(|member| member.is_draining(configuration)).count(),
             hideable_teams: self.teams.iter().filter(|team| is_hideable(&stand_ins, *team)).count(),
@@ -215,7 +226,8 @@ impl Placement {
             unspread: self.teams.iter().filter(|team| !zones::is_spread(roster, team)).count(),
             wrong_role_counts: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())
-                + shape.teams.abs_diff(self.teams.len()),
+                + shape.teams.abs_diff(self.teams.len() - usize::from(self.has_order_team))
+                + usize::from(wants_order_team && !self.has_order_team),
             missing_logs: self.teams.iter().map(|team| LOG_TEAM_SIZE - team.len()).sum(),
             wrong_class: members().filter(|member| member.info.class == NodeClass::Storage).count(),
             extra_roles: roles.values().map(|count| count - 1).sum(),

@@ -6,7 +6,12 @@
 //! [`Controller::attempt`] has the steps in order, and [`ending`] the rule for the end. The logs' side
 //! is in `log/src/lib.rs` and `log/src/inherit.rs`, and `node/pipeline.rs` starts the new roles.
 
-use std::{cell::Cell, collections::BTreeSet, pin::pin, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    pin::pin,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
@@ -21,8 +26,8 @@ use ledgerline_protocol::{
     messages::{
         Call,
         log::{
-            Append, Decision, FetchBatch, Inherit, LogError, Memory, Open, Seal, SealReply, Stripe,
-            Subscribe, Unserved,
+            Append, Decision, FetchBatch, Inherit, LogError, Marks, Memory, Open, Seal, SealReply,
+            Stripe, Subscribe, Unserved,
         },
     },
     status::RecoveryStatus,
@@ -213,7 +218,8 @@ impl Controller {
         self.are_logs_lost.set(is_whole.is_err());
         is_whole?;
 
-        let Placement { sequencer, proxies, resolvers, teams } = self.place(cluster_state)?;
+        let Placement { sequencer, proxies, resolvers, mut teams, has_order_team } =
+            self.place(cluster_state)?;
         for team in &teams {
             let machines = BTreeSet::from_iter(team.iter().map(|log| &log.machine));
             assert!(team.len() >= COPIES, "a team has too few logs to commit");
@@ -231,12 +237,15 @@ impl Controller {
         let unix_time = self.host.runtime.unix_time();
         let into_run = || history::leap_into_run(cluster_state, ending.end(), unix_time);
         let leap = leap.or(may_reuse_versions.then(into_run).flatten());
+        let is_standby = site.as_ref().is_some_and(|site| site.is_standby());
+        teams.pop_if(|_| has_order_team && is_standby);
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),
             first: ending.watermark.number.next(),
             opening: leap.unwrap_or(ending.end()),
             teams,
+            has_order_team: has_order_team && !is_standby,
         };
         let mut next = cluster_state.clone();
         next.founding.begin(ending.end());
@@ -323,8 +332,11 @@ impl Controller {
     /// Gathers the logs' seal replies until they decide the ending. `None` if all have answered and
     /// some team still has no witness, unless an operator has accepted that.
     async fn gather_seal_replies(&self, logs: &LogSet, suspect_logs: &[Address]) -> Option<Ending> {
+        let decisions = RefCell::new(Vec::<Decision>::new());
         let ask = async |(team, member): (usize, usize)| {
-            let seal = Seal { generation: logs.generation, team };
+            let mut decisions = decisions.borrow().clone();
+            decisions.retain(|it| logs.team_of(it.batch_id.number) == team);
+            let seal = Seal { generation: logs.generation, team, decisions };
             let log = &logs.teams[team][member];
             if suspect_logs.contains(&log.address) {
                 // Its reply would list a batch that it cannot read, and fail this attempt too.
@@ -341,6 +353,16 @@ impl Controller {
             let teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
             (FuturesUnordered::from_iter(places.clone().map(&ask)), teams)
         };
+        // Once is enough, since the first witness has every decision that was committed.
+        let must_ask_again = |teams: &[SealReplies], ending: &Ending| {
+            let unmade = ending::unmade(teams, ending);
+            let is_new = decisions.borrow().is_empty() && !unmade.is_empty();
+            if is_new {
+                probe("controller: sealed the logs again, with the order team's decisions");
+                decisions.replace(unmade);
+            }
+            is_new
+        };
         let (mut answers, mut teams) = ask_all();
         loop {
             let answer = self.host.runtime.timeout(ADVISE_AFTER, answers.next()).await;
@@ -354,15 +376,24 @@ impl Controller {
                 if forced != Some(logs.generation.ordinal) {
                     return None;
                 }
-                self.await_stores().await;
                 let held = ending::of_what_is_held(logs, &teams);
+                if must_ask_again(&teams, &held) {
+                    (answers, teams) = ask_all();
+                    continue;
+                }
+                self.await_stores().await;
                 self.wait_for_unread_tail(logs, &teams, &held).boxed_local().await?;
                 return self.end_before_gap(logs, &teams, held).boxed_local().await;
             };
             teams[team][member] = Some(seal_reply);
             if let Some(ending) = ending::decide(logs, &teams) {
+                if must_ask_again(&teams, &ending) {
+                    (answers, teams) = ask_all();
+                    continue;
+                }
                 if self.wait_for_unread_tail(logs, &teams, &ending).boxed_local().await.is_none() {
                     self.host.runtime.sleep(RESEAL_DELAY).await;
+                    decisions.take();
                     (answers, teams) = ask_all();
                     continue;
                 }
@@ -485,7 +516,7 @@ impl Controller {
                 if end < logs.opening || wanted > watermark.number {
                     return Some(ending);
                 }
-                let denials = self.denials(logs, teams, wanted).await?;
+                let denials = self.denials(logs, teams, logs.team_of(wanted), wanted).await?;
                 let Some((log, _)) = denials.iter().find(|it| it.1 == Unserved::Unreadable) else {
                     probe("controller: a forced recovery ended before a batch that no log had");
                     ending.watermark = watermark.min(end);
@@ -522,9 +553,21 @@ impl Controller {
         held: &Ending,
     ) -> Option<()> {
         let next = held.end().number.next();
-        let team = logs.team_of(next);
+        for team in [logs.team_of(next)].into_iter().chain(logs.order_team()) {
+            self.wait_for_unread(logs, teams, team, next).await?;
+        }
+        Some(())
+    }
+
+    async fn wait_for_unread(
+        &self,
+        logs: &LogSet,
+        teams: &[SealReplies],
+        team: usize,
+        next: BatchNumber,
+    ) -> Option<()> {
         while !ending::has_unbroken_witness(&teams[team]) {
-            let mut unreadable = self.denials(logs, teams, next).await?;
+            let mut unreadable = self.denials(logs, teams, team, next).await?;
             unreadable.retain(|(_, why)| *why == Unserved::Unreadable);
             let is_in_doubt = |log: &Process, said: &SealReply| match said.memory {
                 Memory::Unbroken => false,
@@ -541,16 +584,16 @@ impl Controller {
         Some(())
     }
 
-    /// Why each log that may have batch `number` does not serve it. `None` unless all say so themselves:
+    /// Why each log of the `team` that may have batch `number` does not serve it. `None` unless all say so themselves:
     /// a cursor also gives up if only the blank ones refuse, while the others are out of reach.
     async fn denials(
         &self,
         logs: &LogSet,
         teams: &[SealReplies],
+        team: usize,
         number: BatchNumber,
     ) -> Option<Vec<(Address, Unserved)>> {
-        let (generation, team, ranges) =
-            (logs.generation, logs.team_of(number), RangeList::default());
+        let (generation, ranges) = (logs.generation, RangeList::default());
         let request = Subscribe { generation, team, from: number, last: Some(number), ranges };
         let mut denials = Vec::new();
         for (log, said) in logs.teams[team].iter().zip(&teams[team]) {
@@ -577,7 +620,9 @@ impl Controller {
     async fn open(&self, logs: &LogSet, limit: &TimeLimit) -> Result<(), AttemptError> {
         let opened = Stripe::all_of(logs).flat_map(|stripe| {
             let team = &logs.teams[stripe.team()];
-            team.iter().map(move |log| self.call_log(log, &Open { boot: log.boot, stripe }, limit))
+            let open =
+                move |log: &Process| Open { boot: log.boot, stripe, spools: logs.has_order_team };
+            team.iter().map(move |log| self.call_log(log, &open(log), limit))
         });
         try_join_all(opened).await.map(drop)
     }
@@ -628,7 +673,7 @@ impl Controller {
         limit: &TimeLimit,
     ) -> Result<(), AttemptError> {
         let decision = Decision { batch_id, payloads: Vec::new(), aborted: Vec::new() };
-        let append = Append { generation: logs.generation, watermark, decision };
+        let append = Append { generation: logs.generation, marks: Marks::at(watermark), decision };
         let team = &logs.teams[logs.team_of(batch_id.number)];
         try_join_all(team.iter().map(|log| self.call_log(log, &append, limit))).await.map(drop)
     }

@@ -66,6 +66,8 @@ pub struct Roster {
     first_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
     pub disk_reserve_bytes: u64,
+    /// As in the settings.
+    pub order_team_from: Option<usize>,
     /// When the number of proxies became automatic, if that was lately, and the operator's number still serves.
     pub proxies_given_back: Option<Instant>,
     /// The sets of servers that own some shard together, by the last distributor that could tell.

@@ -54,7 +54,7 @@ const TEAM_BYTES_FULL: f32 = 110e6;
 const TEAM_WORK: Thresholds = Thresholds { low: 0.2, wanted: 0.72, high: 1.0 };
 /// Each of these nodes must have a core to itself.
 const WIDE_FROM: usize = 20;
-/// What a wide cluster has for each [`WIDE_FROM`] nodes. That leaves three for the sequencer and as spares.
+/// What a wide cluster has for each [`WIDE_FROM`] nodes. That leaves three for the sequencer, an order team and spares.
 const WIDE_UNIT: Shape = Shape { proxies: 6, resolvers: 3, teams: 2 };
 /// No role grows beyond this by itself. The sequencer has messages for each in every round.
 const AUTOMATIC_MAX: usize = 64;
@@ -66,6 +66,7 @@ const CROWD_NODES_MIN: usize = 28;
 pub struct Shape {
     pub proxies: usize,
     pub resolvers: usize,
+    /// Those that hold batches.
     pub teams: usize,
 }
 
@@ -86,7 +87,7 @@ impl Shape {
     }
 
     pub fn of(Generation { proxies, resolvers, logs, .. }: &Generation) -> Self {
-        Self { proxies: proxies.len(), resolvers: resolvers.len(), teams: logs.teams.len() }
+        Self { proxies: proxies.len(), resolvers: resolvers.len(), teams: logs.batch_teams().len() }
     }
 
     /// `None` unless the cluster is wide. Its `present` counts grow by the nodes that are well, and shrink
@@ -126,6 +127,16 @@ impl Shape {
             resolvers: count(configuration.resolvers, self.resolvers),
             teams: count(configuration.log_teams, self.teams),
         }
+    }
+
+    /// One more than `teams` if there should be an order team. That spares the sequencer a message to each log in each
+    /// round, and costs a commit a second sync. A standby's batches come from its sequencer anyway.
+    pub fn teams_of_all_kinds(self, roster: &Roster, cluster_state: &ClusterState) -> usize {
+        let nodes = roster.up().filter(|it| !it.is_draining(&cluster_state.configuration)).count();
+        let is_wanted = roster.order_team_from.is_some_and(|from| self.teams >= from)
+            && nodes >= (self.teams + 1) * LOG_TEAM_SIZE
+            && cluster_state.site().is_none_or(|site| !site.is_standby());
+        self.teams + usize::from(is_wanted)
     }
 
     /// A node has at most one role of a kind, so any more than `fit` would go to unfit nodes.
@@ -208,7 +219,7 @@ pub fn load_percent(roster: &Roster, cluster_state: &ClusterState) -> u8 {
 /// See [`stream::interval`].
 pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duration {
     let servers = roster.up().filter(|member| member.report.storage.is_some()).count();
-    let teams = cluster_state.generation.as_ref().map_or(1, |it| it.logs.teams.len());
+    let teams = cluster_state.generation.as_ref().map_or(1, |it| it.logs.batch_teams().len());
     stream::interval(servers, teams, cores(roster.up()))
 }
 
@@ -279,7 +290,7 @@ impl Load<'_> {
             proxies: within_spares(self.proxies(), proxies.len(), 1, 0),
             teams: within_spares(
                 self.teams(),
-                logs.teams.len(),
+                logs.batch_teams().len(),
                 LOG_TEAM_SIZE,
                 with_shards * 3 / 4,
             ),
@@ -346,12 +357,12 @@ impl Load<'_> {
     fn teams(&self) -> usize {
         let [short, long] = self.team_work();
         let remembered = long.map(|it| it.max(self.roster.team_work.value));
-        TEAM_WORK.count(self.generation.logs.teams.len(), [short, remembered])
+        TEAM_WORK.count(self.generation.logs.batch_teams().len(), [short, remembered])
     }
 
     /// In full teams, over the short and the long period.
     fn team_work(&self) -> [Option<f32>; 2] {
-        let logs = self.generation.logs.teams.iter().flatten();
+        let logs = self.generation.logs.batch_teams().iter().flatten();
         // The time of a node with shards says nothing of its log.
         let mut members = logs.clone().filter_map(|log| self.roster.get(&log.address));
         let is_timed = members.all(|member| member.info.class == NodeClass::Pipeline);

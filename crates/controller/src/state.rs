@@ -150,6 +150,7 @@ impl Controller {
         };
         let (now, directives) = (host.runtime.now(), host.directives.get());
         let mut roster = Roster::new(host.settings.disk_reserve_bytes);
+        roster.order_team_from = Some(host.settings.order_team_from);
         roster.inherited_zones = cluster_state.shared_zones.clone();
         roster.inherited_lost_owners = inherited.lost_owners.clone();
         Rc::new(Self {

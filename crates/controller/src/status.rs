@@ -169,6 +169,12 @@ fn roles(view: &View, member: &Member) -> Vec<Role> {
             generation.is_some_and(|g| g.resolvers.iter().any(|r| r.process == *process)),
         ),
         (Role::Log, generation.is_some_and(|g| g.logs.teams.iter().any(|t| t.contains(process)))),
+        (
+            Role::Order,
+            generation.is_some_and(|g| {
+                g.logs.order_team().is_some_and(|it| g.logs.teams[it].contains(process))
+            }),
+        ),
         (Role::Storage, member.report.storage.as_ref().is_some_and(|s| s.holds_shards)),
         (Role::Distributor, view.distributor.as_ref() == Some(process)),
     ];

@@ -38,6 +38,7 @@ fn said(memory: Memory, watermark: u64, tail: &[u64]) -> Option<SealReply> {
         memory,
         watermark: batch_id(watermark),
         tail: tail.iter().copied().map(batch_id).collect(),
+        decisions: Vec::new(),
     })
 }
 
@@ -46,6 +47,7 @@ fn logs(teams: usize) -> LogSet {
     LogSet {
         generation: GenerationId { ordinal: 2, attempt: 0 },
         predecessor: None,
+        has_order_team: false,
         first: BatchNumber(1),
         opening: batch_id(2),
         teams: vec![[0, 1, 2].map(|n| process(n, n)).into(); teams],
@@ -357,7 +359,7 @@ fn shape_after(present: [u32; 3], report: impl Fn(&mut NodeReport, u64, bool, u6
         report(&mut heartbeat.report, node, is_in_front, second);
         roster.hear(heartbeat, Instant(Duration::from_secs(second)));
     }
-    let Placement { sequencer, proxies, resolvers, teams } = placement;
+    let Placement { sequencer, proxies, resolvers, teams, .. } = placement;
     let generation = Some(Generation {
         sequencer,
         proxies,
@@ -366,7 +368,7 @@ fn shape_after(present: [u32; 3], report: impl Fn(&mut NodeReport, u64, bool, u6
         dismissed: Vec::new(),
     });
     let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
-    let Shape { proxies, resolvers, teams } = Shape::wanted(&roster, &cluster_state);
+    let Shape { proxies, resolvers, teams, .. } = Shape::wanted(&roster, &cluster_state);
     [proxies, resolvers, teams]
 }
 
@@ -480,7 +482,7 @@ fn counts_wanted(roster: &Roster, present: [usize; 3], excluded: Vec<Process>) -
     });
     let excluded = excluded.into_iter().map(|it| it.machine).collect();
     let state = cluster_state(Configuration { excluded, ..Configuration::default() });
-    let Shape { proxies, resolvers, teams } =
+    let Shape { proxies, resolvers, teams, .. } =
         Shape::wanted(roster, &ClusterState { generation, ..state });
     [proxies, resolvers, teams]
 }
@@ -488,7 +490,8 @@ fn counts_wanted(roster: &Roster, present: [usize; 3], excluded: Vec<Process>) -
 #[test]
 fn a_cluster_that_loses_machines_keeps_the_proxies_that_its_load_needs() {
     let two = Configuration { proxies: Some(2), ..Configuration::default() };
-    let Placement { sequencer, proxies, resolvers, teams } = place(&roster(30, 15), two).unwrap();
+    let Placement { sequencer, proxies, resolvers, teams, .. } =
+        place(&roster(30, 15), two).unwrap();
     let logs = LogSet { teams, ..logs(1) };
     let generation =
         Some(Generation { sequencer, proxies, resolvers, logs, dismissed: Vec::new() });

@@ -97,6 +97,7 @@ mod tests {
             first: BatchNumber(1),
             opening: BatchId::ORIGIN,
             teams: vec![vec![process(name)]],
+            has_order_team: false,
         };
         let generation = Some(Generation {
             sequencer: process("a:1"),

@@ -50,7 +50,11 @@ impl PayloadRoom {
         bytes.div_ceil(self.half() / PARTS as usize).min(parts_max as usize) as u32
     }
 
+    pub fn bytes(self) -> usize {
+        self.reported_bytes.max(BYTES_MIN)
+    }
+
     fn half(self) -> usize {
-        self.reported_bytes.max(BYTES_MIN) / 2
+        self.bytes() / 2
     }
 }

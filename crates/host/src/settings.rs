@@ -42,6 +42,8 @@ pub struct Settings {
     /// Files of this age are replaced, so that cleared values leave the disk.
     pub purge_after: Duration,
     pub log_segment_bytes: u64,
+    /// With at least so many teams of logs, a cluster that has the nodes also has an order team.
+    pub order_team_from: usize,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
     /// While small commits are going on, a transaction with more bytes of mutations than this goes
@@ -117,6 +119,7 @@ impl Default for Settings {
             hold_limit: Duration::from_hours(1),
             purge_after: Duration::from_hours(20 * 24),
             log_segment_bytes: 32 << 20,
+            order_team_from: 3,
             batch_bytes: 1 << 20,
             chunked_bytes_min: 1 << 20,
             list_bytes_min: 128 << 10,

@@ -122,7 +122,7 @@ impl Archive {
             return Some(found.reading.clone());
         }
         let reading = read(span.location.clone(), self.generation, number).boxed_local().shared();
-        let (numbers, bytes) = (span.first..=last, span.location.len);
+        let (numbers, bytes) = (span.first..=last, span.location.bytes());
         kept.push_front(Kept { numbers, bytes, reading: reading.clone() });
         let (mut spans, mut bytes) = (0, 0);
         kept.retain(|it| {

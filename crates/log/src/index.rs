@@ -7,7 +7,7 @@
 
 use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, Version, messages::log::Stripe};
 
-use super::{frame::Frame, segment_name::SegmentName};
+use super::{frame::Record, segment_name::SegmentName};
 
 pub struct Index {
     pub segment: SegmentName,
@@ -17,10 +17,28 @@ pub struct Index {
 /// The frames of one generation.
 pub struct Listing {
     pub stripe: Stripe,
-    /// The highest watermark in any of the frames.
+    /// The highest filed mark in any of the frames.
     pub watermark: BatchId,
-    /// The batches in order of number, each with its frame's offset and length.
-    pub batches: Vec<(BatchId, u64, usize)>,
+    /// In order of number.
+    pub batches: Vec<(BatchId, Extent)>,
+    /// Some of the records are [spooled](super::spool).
+    pub has_spool: bool,
+}
+
+/// A record's place in its segment.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub offset: u64,
+    pub len: usize,
+    /// The length of the records that it refers to.
+    pub referred: usize,
+}
+
+impl Extent {
+    pub fn of(record: &Record, offset: u64, len: usize) -> Self {
+        let lens = record.references().iter().map(|&(_, len)| len);
+        Self { offset, len, referred: lens.fold(0, usize::saturating_add) }
+    }
 }
 
 impl Index {
@@ -41,23 +59,24 @@ impl Index {
         lasts.map(|(batch_id, ..)| batch_id.version).max().unwrap_or_default()
     }
 
-    pub fn note(
-        &mut self,
-        &Frame { stripe, watermark, ref batch, .. }: &Frame,
-        offset: u64,
-        len: usize,
-    ) {
+    pub fn note(&mut self, record: &Record, offset: u64, len: usize) {
+        let (stripe, watermark) = record.head();
         let place = self.listings.iter().rposition(|listing| listing.stripe == stripe);
         let place = place.unwrap_or_else(|| {
-            self.listings.push(Listing { stripe, watermark, batches: Vec::new() });
+            self.listings.push(Listing {
+                stripe,
+                watermark,
+                batches: Vec::new(),
+                has_spool: false,
+            });
             self.listings.len() - 1
         });
         let listing = &mut self.listings[place];
         listing.watermark = listing.watermark.max(watermark);
-        if let Some(batch) = batch {
-            let before =
-                listing.batches.partition_point(|(batch_id, ..)| *batch_id <= batch.batch_id);
-            listing.batches.insert(before, (batch.batch_id, offset, len));
+        listing.has_spool |= matches!(record, Record::Spooled(_));
+        if let Some(batch_id) = record.batch_id() {
+            let before = listing.batches.partition_point(|(other, _)| *other <= batch_id);
+            listing.batches.insert(before, (batch_id, Extent::of(record, offset, len)));
         }
     }
 }

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, rc::Rc, time::Duration};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     GenerationId,
-    messages::log::{Batch, FetchBatch, Inherit, LogError},
+    messages::log::{Batch, FetchBatch, Inherit, LogError, Marks},
 };
 use ledgerline_rpc::{Responder, RpcError};
 use ledgerline_runtime::{probe, provoke};
@@ -49,7 +49,13 @@ impl Log {
             own => own.inspect(|_| probe("log: had its part of the tail already")),
         };
         let Some(batch) = batch else { return reply.send(&Err(LogError::Unfetched)) };
-        self.accept(generation, watermark, batch, Waiter::Inherit(reply));
+        match self.unsealed(generation) {
+            Ok(replica) => {
+                replica.raise(Marks::at(watermark));
+                self.accept(&replica, batch, None, Waiter::Inherit(reply));
+            }
+            Err(error) => reply.send(&Err(error)),
+        }
     }
 
     /// The wanted batch, if this log had it in the old generation, or got it in an earlier attempt

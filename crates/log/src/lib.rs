@@ -8,7 +8,7 @@
 //! - Nothing is delivered above the watermark, or above the chosen end of a retired generation.
 //! - A sealed stripe takes no batch and confirms no read version, and stays sealed. A restart seals
 //!   every stripe, so sealing needs no write.
-//! - A batch above the watermark stays in memory, so an unbroken log can hand over its whole tail
+//! - A batch above the filed mark stays in memory, so an unbroken log can hand over its whole tail
 //!   even if its disk has failed.
 //! - Another cluster's segments, or a clone's, are never counted, served or erased. Every request names its
 //!   generation, whose id is random, and each segment's [name](segment_name) tells its founding.
@@ -18,26 +18,33 @@
 //!
 //! Each stripe is a [`replica`], whose batches are made in [`staging`]. On disk they share one
 //! [`store`] of [`segment`]s, and [`serve`] reads them back out. [`scrub`] looks for damage, [`repair`] fetches
-//! what is lacking, and [`coverage`] says what the log can vouch for.
+//! what is lacking, and [`coverage`] says what the log can vouch for. In a generation with an order team, logs
+//! [`spool`] payloads, or cuts as an [`order_log`].
 
 mod archive;
+mod assembly;
 mod batch_cache;
 mod coverage;
+mod cuts;
 mod filter;
 mod formats;
 pub mod frame;
 pub mod index;
 mod inherit;
+mod left_behind;
+mod order_log;
 mod recent_ids;
 mod repair;
 mod replica;
 mod runs;
 mod scrub;
+mod seal;
 mod searches;
 pub mod segment;
 pub mod segment_name;
 mod serve;
 mod set_aside;
+mod spool;
 mod staged_payloads;
 mod staging;
 mod store;
@@ -59,9 +66,10 @@ use ledgerline_protocol::{
     messages::{
         Request,
         log::{
-            Advance, Append, Batch, ConfirmStaged, ConfirmUnsealed, DiscardDropped, FetchBatch,
-            FetchRun, Fill, FindCommits, Inherit, LogError, Memory, Open, ReadDropped, Seal,
-            SealReply, Settled, Stage, StagePiece, Stripe, Subscribe,
+            Advance, Append, Batch, ConfirmStaged, ConfirmUnsealed, Decision, DiscardDropped,
+            FetchBatch, FetchRun, Fill, FindCommits, FollowSynced, GetLastCut, Inherit, KeepCut,
+            LogError, Marks, Memory, Open, ReadDropped, Seal, Settled, Stage, StagePiece, Stripe,
+            Subscribe,
         },
     },
 };
@@ -70,13 +78,13 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::{
     batch_cache::BatchCache,
-    frame::Frame,
+    frame::{Frame, Record},
     index::{Index, Listing},
     recent_ids::RecentIds,
     replica::Replica,
     runs::UnsentRuns,
     searches::Searches,
-    segment::{Location, Segment},
+    segment::{Location, Place, Segment},
     segment_name::Writer,
     set_aside::SetAside,
     store::{Store, Wanted},
@@ -104,7 +112,12 @@ pub struct Log {
     unnamed: Unnamed,
     set_aside: SetAside,
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
-    unwritten: Signal<Vec<(Frame, Waiter)>>,
+    unwritten: RefCell<Vec<Unwritten>>,
+    is_write_due: Signal<bool>,
+    writes_begun: Cell<u64>,
+    writes_ended: Signal<u64>,
+    /// Of the last that ended.
+    write_error: Signal<Option<LogError>>,
     cache: RefCell<BatchCache>,
     recent_ids: RefCell<RecentIds>,
     /// Of the batches that are on their way to new logs.
@@ -119,11 +132,20 @@ pub struct Log {
     pub disk_health: DiskHealth,
 }
 
+struct Unwritten {
+    frame: Frame,
+    /// What its batch was made of, if that is spooled.
+    parts: Option<(Decision, Vec<Place>)>,
+    waiter: Waiter,
+}
+
 enum Waiter {
     Open(Responder<Open>),
     Append(Responder<Append>),
     Inherit(Responder<Inherit>),
     Copy(oneshot::Sender<Result<(), LogError>>),
+    /// For a [`replica::Filing`]. It asks for no write.
+    Filing(oneshot::Sender<Result<(), LogError>>),
 }
 
 impl Waiter {
@@ -132,7 +154,7 @@ impl Waiter {
             Self::Open(responder) => responder.send(reply),
             Self::Append(responder) => responder.send(reply),
             Self::Inherit(responder) => responder.send(reply),
-            Self::Copy(sender) => _ = sender.send(reply.clone()),
+            Self::Copy(sender) | Self::Filing(sender) => _ = sender.send(reply.clone()),
         }
     }
 }
@@ -148,7 +170,11 @@ impl Log {
             replicas: RefCell::default(),
             unnamed: Unnamed::default(),
             set_aside: SetAside::default(),
-            unwritten: Signal::default(),
+            unwritten: RefCell::default(),
+            is_write_due: Signal::default(),
+            writes_begun: Cell::default(),
+            writes_ended: Signal::default(),
+            write_error: Signal::default(),
             cache: RefCell::default(),
             recent_ids: RefCell::default(),
             searches: Searches::default(),
@@ -172,7 +198,7 @@ impl Log {
     pub fn queues(&self) -> [(&'static str, usize); 4] {
         let read_back = self.replicas.borrow().values().map(|it| it.read_back_bytes()).sum();
         [
-            ("log_unwritten_batches", self.unwritten.read(Vec::len)),
+            ("log_unwritten_batches", self.unwritten.borrow().len()),
             ("log_cached_bytes", self.cache.borrow().bytes()),
             ("log_read_back_bytes", read_back),
             ("log_staged_bytes", self.staged_bytes()),
@@ -283,19 +309,18 @@ impl Log {
         match incoming.tag() {
             Open::TAG => incoming.call().map(|(open, reply)| self.on_open(open, reply)),
             Stage::TAG => incoming.notice().map(|stage| self.on_stage(stage)),
-            StagePiece::TAG => {
-                incoming.call().map(|(piece, reply)| reply.send(&self.on_piece(piece)))
-            }
-            Settled::TAG => incoming.notice().and_then(|Settled { generation, id }| {
-                self.unsealed(generation).ok().map(|it| it.staging.update(|it| it.settle(id)))
+            StagePiece::TAG => incoming.call().map(|(piece, reply)| self.on_piece(piece, reply)),
+            Settled::TAG => incoming.notice().map(|settled| self.on_settled(settled)),
+            ConfirmStaged::TAG => incoming
+                .call()
+                .map(|(ask, reply)| self.confirm_staged(ask, |outcome| reply.send(outcome))),
+            KeepCut::TAG => incoming.call().map(|(cut, reply)| self.on_cut(cut, reply)),
+            GetLastCut::TAG => incoming.call().map(|(ask, reply)| reply.send(&self.last_cut(ask))),
+            FollowSynced::TAG => incoming.stream().map(|(request, feed)| {
+                self.tasks.spawn(async move { _ = this.feed_synced(request, feed).await })
             }),
-            ConfirmStaged::TAG => {
-                incoming.call().map(|(ask, reply)| reply.send(&self.confirm_staged(ask)))
-            }
             Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
-            Advance::TAG => incoming.notice().and_then(|Advance { generation, watermark }| {
-                self.find(generation, |_| true).map(|replica| replica.raise_watermark(watermark))
-            }),
+            Advance::TAG => incoming.notice().map(|advance| self.on_advance(advance)),
             Inherit::TAG => {
                 incoming.call().map(|(ask, reply)| self.tasks.spawn(this.inherit(ask, reply)))
             }
@@ -304,7 +329,9 @@ impl Log {
                     reply.send(&self.unsealed(generation).map(drop))
                 })
             }
-            Seal::TAG => incoming.call::<Seal>().map(|(seal, reply)| reply.send(&self.seal(seal))),
+            Seal::TAG => incoming.call::<Seal>().map(|(seal, reply)| {
+                self.tasks.begin(async move { _ = this.seal(seal).await.map(|it| reply.send(&it)) })
+            }),
             FetchBatch::TAG => {
                 incoming.call().map(|(ask, reply)| self.tasks.spawn(this.hand_over(ask, reply)))
             }
@@ -351,7 +378,7 @@ impl Log {
 
     /// The replica whose stripe has batch `number`.
     fn replica_with(&self, generation: GenerationId, number: BatchNumber) -> Option<Rc<Replica>> {
-        self.find(generation, |replica| replica.stripe.number_from(number) == number)
+        self.find(generation, |replica| replica.stripe.has(number))
     }
 
     fn replica_for(&self, generation: GenerationId, team: usize) -> Option<Rc<Replica>> {
@@ -362,7 +389,7 @@ impl Log {
         self.find(generation, |replica| !replica.sealed.get()).ok_or(LogError::Sealed)
     }
 
-    fn on_open(&self, Open { boot, stripe }: Open, reply: Responder<Open>) {
+    fn on_open(&self, Open { boot, stripe, spools }: Open, reply: Responder<Open>) {
         // An earlier boot may have taken batches for this generation, and been sealed.
         if boot != self.host.info.process.boot {
             return reply.send(&Err(LogError::Sealed));
@@ -370,54 +397,55 @@ impl Log {
         let mut replicas = self.replicas.borrow_mut();
         replicas
             .entry(id_of(stripe))
-            .or_insert_with(|| Replica::new(stripe, Memory::Unbroken, None));
+            .or_insert_with(|| Replica::new(stripe, Memory::Unbroken, None, spools));
         let frame = Frame { stripe, watermark: BatchId::ORIGIN, batch: None };
-        self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
+        self.queue(frame, None, Waiter::Open(reply));
     }
 
-    fn accept(&self, generation: GenerationId, watermark: BatchId, batch: Batch, waiter: Waiter) {
-        let replica = match self.unsealed(generation) {
-            Ok(replica) => replica,
-            Err(error) => return waiter.answer(&Err(error)),
-        };
-        self.cache.borrow_mut().add(generation, &batch);
+    fn queue(&self, frame: Frame, parts: Option<(Decision, Vec<Place>)>, waiter: Waiter) {
+        if !matches!(waiter, Waiter::Filing(_)) {
+            self.is_write_due.set(true);
+        }
+        self.unwritten.borrow_mut().push(Unwritten { frame, parts, waiter });
+    }
+
+    /// The `replica` is not sealed.
+    fn accept(
+        &self,
+        replica: &Replica,
+        batch: Batch,
+        parts: Option<(Decision, Vec<Place>)>,
+        waiter: Waiter,
+    ) {
+        self.cache.borrow_mut().add(replica.stripe.generation, &batch);
         let batch = Rc::new(batch);
         replica.insert_cached(batch.clone());
-        replica.raise_watermark(watermark);
-        let watermark = replica.watermark.get();
-        let frame = Frame { stripe: replica.stripe, watermark, batch: Some(batch) };
-        self.unwritten.update(|unwritten| unwritten.push((frame, waiter)));
-        self.skip_backlog(&replica);
+        let watermark = replica.filed.get();
+        self.queue(Frame { stripe: replica.stripe, watermark, batch: Some(batch) }, parts, waiter);
+        self.skip_backlog(replica);
     }
 
     /// Drops unwritten batches that the team has committed. Nobody waits for a log whose disk has
     /// stalled, so nothing else would stop its memory filling.
     fn skip_backlog(&self, replica: &Replica) {
         let bytes_max = self.host.settings.memory(Share::LogCache);
-        let is_long = self.unwritten.read(|unwritten| {
-            let bytes = unwritten.iter().map(|(frame, _)| frame.bytes_expected());
-            unwritten.len() > UNWRITTEN_BATCHES_MAX || bytes.sum::<usize>() > bytes_max
-        });
-        if !is_long {
+        let mut unwritten = self.unwritten.borrow_mut();
+        let bytes = unwritten.iter().map(|it| it.frame.bytes_expected());
+        if unwritten.len() <= UNWRITTEN_BATCHES_MAX && bytes.sum::<usize>() <= bytes_max {
             return;
         }
-        let committed = replica.watermark.get().number;
-        let is_committed = |(frame, waiter): &mut (Frame, Waiter)| {
-            matches!(waiter, Waiter::Append(_))
+        let committed = replica.filed.get().number;
+        let is_committed = |Unwritten { frame, waiter, .. }: &mut Unwritten| {
+            matches!(waiter, Waiter::Append(_) | Waiter::Filing(_))
                 && frame.stripe == replica.stripe
                 && frame.batch.as_ref().is_some_and(|batch| batch.batch_id.number <= committed)
         };
-        let skipped: Vec<_> = self.unwritten.update(|it| it.extract_if(.., is_committed).collect());
-        for (frame, waiter) in skipped {
+        for Unwritten { frame, waiter, .. } in unwritten.extract_if(.., is_committed) {
             probe("log: skipped a batch to catch up with its team");
             frame.batch.inspect(|batch| replica.skip(batch.batch_id.number));
             waiter.answer(&Err(LogError::Skipped));
         }
         self.shrink_cache();
-    }
-
-    fn seal(&self, Seal { generation, team }: Seal) -> SealReply {
-        self.replica_for(generation, team).map_or(SealReply::BLANK, |replica| replica.seal())
     }
 
     /// The only task that touches the store. Whatever arrives during one sync shares the next.
@@ -426,12 +454,12 @@ impl Log {
         let runtime = &self.host.runtime;
         let mut last_upkeep = runtime.now();
         loop {
-            let wanted = self.unwritten.wait_until(|unwritten| !unwritten.is_empty());
+            let wanted = self.is_write_due.wait_until(|is_due| *is_due);
             race(wanted, async { runtime.tick(UPKEEP_INTERVAL).await }).await;
-            let unwritten = self.unwritten.update(std::mem::take);
-            if !unwritten.is_empty() || self.disk_health.error().is_some() {
-                self.flush(&mut store, unwritten).await;
-            }
+            self.is_write_due.set(false);
+            self.writes_begun.update(|begun| begun + 1);
+            self.flush(&mut store).await;
+            self.writes_ended.set(self.writes_begun.get());
             if runtime.now() - last_upkeep >= UPKEEP_INTERVAL {
                 last_upkeep = runtime.now();
                 self.trim(&mut store);
@@ -445,15 +473,17 @@ impl Log {
         loop {
             let mut replicas = BTreeMap::new();
             let visit = |segment: &Rc<Segment>, index: &Index| {
-                for &Listing { stripe, watermark, ref batches } in index.listings() {
+                for &Listing { stripe, watermark, ref batches, has_spool } in index.listings() {
                     let replica = replicas.entry(id_of(stripe));
                     let replica = replica.or_insert_with(|| {
-                        Replica::new(stripe, Memory::FromDisk, segment.name.writer)
+                        Replica::new(stripe, Memory::FromDisk, segment.name.writer, false)
                     });
-                    replica.raise_watermark(watermark);
-                    for &(batch_id, offset, len) in batches {
-                        let segment = segment.clone();
-                        replica.insert_location(batch_id, Location { segment, offset, len });
+                    replica.raise(Marks::at(watermark));
+                    for &(batch_id, extent) in batches {
+                        replica.insert_location(batch_id, Location::new(segment.clone(), extent));
+                    }
+                    if has_spool {
+                        replica.left_behind.add(segment.clone());
                     }
                 }
             };
@@ -475,25 +505,46 @@ impl Log {
         }
     }
 
-    async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
-        let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
+    /// Takes all that is to be written in one step, so that each payload goes either by itself or in its batch.
+    async fn flush(&self, store: &mut Store) {
         let boot = self.host.info.process.boot;
         let writer = self.host.rpc.founding().map(|founding| Writer { founding, boot });
-        let write = self.disk_health.watch(store.append(&frames, writer));
+        let unwritten = self.unwritten.take();
+        let stripes = Vec::from_iter(unwritten.iter().map(|it| it.frame.stripe));
+        let segment = store.segment_for(&stripes, writer);
+        let (mut records, places): (Vec<_>, Vec<_>) =
+            self.unspooled(segment.as_ref()).into_iter().unzip();
+        let mut waiters = Vec::with_capacity(unwritten.len());
+        for Unwritten { frame, parts, waiter } in unwritten {
+            records.push(self.record_for(frame, parts, segment.as_ref()));
+            waiters.push(waiter);
+        }
+        if records.is_empty() && self.disk_health.error().is_none() {
+            return;
+        }
+        let write = self.disk_health.watch(store.append(&records, writer));
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
-        let replica_of =
-            |frame: &Frame| self.replica_for(frame.stripe.generation, frame.stripe.team());
+        let replica_of = |record: &Record| {
+            let (stripe, _) = record.head();
+            self.replica_for(stripe.generation, stripe.team())
+        };
         if written.is_err() {
             // A replica whose write has failed keeps its batches in memory, so it must take no
             // more.
-            frames.iter().filter_map(replica_of).for_each(|replica| replica.close());
+            records.iter().filter_map(replica_of).for_each(|replica| replica.close());
         }
-        for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
-            if let (Some(replica), Some(batch)) = (replica_of(frame), &frame.batch) {
-                replica.insert_location(batch.batch_id, location);
+        let mut locations = written.unwrap_or_default().into_iter();
+        places.iter().for_each(|place| _ = place.replace(locations.next().or(place.take())));
+        for (record, location) in records[places.len()..].iter().zip(locations) {
+            if let (Some(replica), Some(batch_id)) = (replica_of(record), record.batch_id()) {
+                replica.insert_location(batch_id, location);
             }
         }
+        if !places.is_empty() {
+            self.replicas.borrow().values().for_each(|replica| replica.cuts.note_synced());
+        }
+        self.write_error.set(reply.clone().err());
         waiters.into_iter().for_each(|waiter| waiter.answer(&reply));
     }
 
@@ -519,9 +570,10 @@ impl Log {
         self.replicas.borrow_mut().retain(|&(generation, _), replica| {
             match wanted(generation) {
                 Wanted::None => return false,
+                Wanted::Above(trim) if replica.stripe.is_of_order_team() => return trim.0 == 0,
                 Wanted::Above(trim) => replica.forget_through(trim),
                 Wanted::AboveAndTail(trim) => {
-                    replica.forget_through(trim.min(replica.watermark.get().number))
+                    replica.forget_through(trim.min(replica.filed.get().number))
                 }
             }
             true
@@ -571,9 +623,11 @@ impl Log {
             let generation = self.host.wait_for_cluster_state(newer).await;
             ordinal = generation.id().ordinal;
             let Ok(replica) = self.unsealed(generation.id()) else { continue };
-            replica.raise_watermark(generation.logs.opening);
+            replica.raise(Marks::at(generation.logs.opening));
+            self.find_listeners(&replica, &generation.logs);
             self.host.superseded(generation.id()).await;
             replica.close();
+            replica.staging.update(|staging| staging.clear());
         }
     }
 }

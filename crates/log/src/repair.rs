@@ -3,7 +3,7 @@
 //!
 //! No recovery can be misled by such a copy:
 //!
-//! - Only a batch that is known to be committed is fetched: up to the log's own watermark, or to the chosen end of a
+//! - Only a batch that is known to be committed is fetched: up to the log's own filed mark, or to the chosen end of a
 //!   retired generation. A generation has one batch of each number, so any copy is the right one.
 //! - So the tail of a seal reply never gains a batch, and its watermark stays one that was committed.
 //! - A log joins only a retired team, whose end is chosen, and its stripe is sealed from the start. It never
@@ -15,7 +15,7 @@ use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     BatchNumber, LogSet, Process,
-    messages::log::{Batch, FetchRun, Fill, Memory, Stripe},
+    messages::log::{Batch, FetchRun, Fill, Marks, Memory, Stripe},
 };
 
 use ledgerline_rpc::Peer;
@@ -54,7 +54,7 @@ impl Log {
         for other in &others {
             self.is_whole(other, other.committed_end(&cluster_state)?).then_some(())?;
         }
-        let replica = Replica::new(stripe, Memory::FromDisk, None);
+        let replica = Replica::new(stripe, Memory::FromDisk, None, false);
         replica.fill_until.set(until);
         self.unnamed.insert(generation, Some(team).filter(|_| !others.is_empty()));
         self.replicas.borrow_mut().insert((generation, team), replica);
@@ -167,11 +167,11 @@ impl Log {
         let mut last_written = None;
         for batch in run {
             replica.agrees_with(batch.batch_id).then_some(())?;
-            replica.raise_watermark(batch.batch_id);
-            let (watermark, batch) = (replica.watermark.get(), Some(Rc::new(batch)));
+            replica.raise(Marks::at(batch.batch_id));
+            let (watermark, batch) = (replica.filed.get(), Some(Rc::new(batch)));
             let frame = Frame { stripe: replica.stripe, watermark, batch };
             let (sender, written) = oneshot::channel();
-            self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Copy(sender))));
+            self.queue(frame, None, Waiter::Copy(sender));
             last_written = Some(written);
         }
         last_written?.await.ok()?.ok()

@@ -6,16 +6,19 @@ use std::{
     rc::Rc,
 };
 
+use futures::{channel::oneshot, future::Shared};
 use ledgerline_protocol::{
     BatchId, BatchNumber, ClusterState, FoundingId, GenerationId, Version,
-    messages::log::{Batch, Memory, SealReply, Stripe, Unserved},
+    messages::log::{Batch, LogError, Marks, Memory, SealReply, Stripe, Unserved},
 };
 use ledgerline_runtime::{Instant, Signal};
 
 use super::{
     archive::{Archive, SPAN_BYTES_MAX},
     coverage::Coverage,
+    cuts::Cuts,
     filter::MutationFilter,
+    left_behind::LeftBehind,
     segment::Location,
     segment_name::Writer,
     staged_payloads::StagedPayloads,
@@ -23,6 +26,9 @@ use super::{
 
 /// One step of a scrub looks at no more batches outside the archive.
 const CHECKED_AT_ONCE_MAX: usize = 4096;
+
+/// Ends once a batch is on disk, or never will be.
+pub type Filing = Shared<oneshot::Receiver<Result<(), LogError>>>;
 
 pub struct Replica {
     pub stripe: Stripe,
@@ -32,7 +38,17 @@ pub struct Replica {
     pub sealed: Cell<bool>,
     /// The highest watermark that the log has heard of.
     pub watermark: Signal<BatchId>,
+    /// Likewise the [filed mark](Marks). The tail begins after it.
+    pub filed: Cell<BatchId>,
     pub staging: Signal<StagedPayloads>,
+    /// This boot [spools](super::spool) the stripe.
+    pub spools: bool,
+    /// Then, the batches above the filed mark whose decisions have come.
+    pub filings: RefCell<BTreeMap<BatchNumber, Filing>>,
+    pub cuts: Cuts,
+    pub left_behind: LeftBehind,
+    /// Some of that lies in bad blocks.
+    pub has_unread_spool: Cell<bool>,
     /// The batch that the log took last.
     pub latest: Signal<BatchNumber>,
     pub filter: MutationFilter,
@@ -53,14 +69,20 @@ struct Held {
 }
 
 impl Replica {
-    pub fn new(stripe: Stripe, memory: Memory, writer: Option<Writer>) -> Rc<Self> {
+    pub fn new(stripe: Stripe, memory: Memory, writer: Option<Writer>, spools: bool) -> Rc<Self> {
         Rc::new(Self {
             stripe,
             memory,
             writer,
             sealed: Cell::new(memory != Memory::Unbroken),
             watermark: Signal::default(),
-            staging: Signal::default(),
+            filed: Cell::default(),
+            staging: Signal::new(StagedPayloads::new(spools)),
+            spools,
+            filings: RefCell::default(),
+            cuts: Cuts::default(),
+            left_behind: LeftBehind::default(),
+            has_unread_spool: Cell::default(),
             latest: Signal::default(),
             filter: MutationFilter::default(),
             coverage: Coverage::new(stripe).into(),
@@ -80,6 +102,22 @@ impl Replica {
             || current == Some(self.stripe.generation)
     }
 
+    pub fn marks(&self) -> Marks {
+        Marks { watermark: self.watermark.get(), filed: self.filed.get() }
+    }
+
+    pub fn raise(&self, Marks { watermark, filed }: Marks) {
+        self.raise_watermark(watermark.max(filed));
+        if filed > self.filed.get() {
+            self.filed.set(filed);
+            self.cuts.on_filed(filed);
+            if self.spools {
+                self.staging.update(|staging| staging.on_filed(filed));
+                self.filings.replace_with(|filings| filings.split_off(&filed.number.next()));
+            }
+        }
+    }
+
     pub fn raise_watermark(&self, watermark: BatchId) {
         if watermark > self.watermark.get() {
             let old = self.watermark.get();
@@ -89,12 +127,12 @@ impl Replica {
         }
     }
 
-    /// The last batch that is known to be committed in this generation. `None` if it is not a chosen one
+    /// The last batch that is known to be filed in this generation. `None` if it is not a chosen one
     /// that is still kept.
     pub fn committed_end(&self, cluster_state: &ClusterState) -> Option<BatchNumber> {
         let mut sets = cluster_state.log_sets();
         sets.find(|logs| logs.generation == self.stripe.generation)?;
-        Some(sets.next().map_or(self.watermark.get().number, |next| next.first.previous()))
+        Some(sets.next().map_or(self.filed.get().number, |next| next.first.previous()))
     }
 
     /// Whether a peer's batch can be of this generation, by all that the log knows of it.
@@ -114,7 +152,7 @@ impl Replica {
 
     /// Gives up a batch that this log has not written, and that three others have.
     pub fn skip(&self, number: BatchNumber) {
-        assert!(number <= self.watermark.get().number, "skipped a batch that a recovery may need");
+        assert!(number <= self.filed.get().number, "skipped a batch that a recovery may need");
         self.batches.borrow_mut().remove(&number);
     }
 
@@ -133,7 +171,7 @@ impl Replica {
     }
 
     fn archive_oldest(&self, batches: &mut BTreeMap<BatchNumber, Held>) {
-        let committed = self.watermark.get().number;
+        let committed = self.filed.get().number;
         while let Some((&number, Held { cached: None, location: Some(location), .. })) =
             batches.range(self.archive.end()..).next()
             && number <= committed
@@ -151,7 +189,7 @@ impl Replica {
     pub fn uncache(&self, number: BatchNumber) -> bool {
         let mut batches = self.batches.borrow_mut();
         let Some(held) = batches.get_mut(&number) else { return true };
-        if number > self.watermark.get().number || held.location.is_none() {
+        if number > self.filed.get().number || held.location.is_none() {
             return false;
         }
         held.cached = None;
@@ -186,7 +224,7 @@ impl Replica {
     pub fn bytes_of(&self, number: BatchNumber) -> usize {
         match self.batches.borrow().get(&number) {
             Some(Held { cached: Some(batch), .. }) => batch.bytes(),
-            Some(Held { location: Some(location), .. }) => location.len,
+            Some(Held { location: Some(location), .. }) => location.bytes(),
             _ => 0,
         }
     }
@@ -244,7 +282,7 @@ impl Replica {
         for (number, _) in due.iter().filter(|(number, at)| self.is_at(*number, at)) {
             self.on_checked(*number, intact.contains(number));
         }
-        (next, span.len)
+        (next, span.len + span.referred)
     }
 
     /// Likewise for the next span of the archive, if there is one.
@@ -256,7 +294,7 @@ impl Replica {
         for number in numbers.map(BatchNumber).filter(|number| !self.has_recent(*number)) {
             self.on_checked(number, intact.contains(&number));
         }
-        Some((last.next(), span.len))
+        Some((last.next(), span.len + span.referred))
     }
 
     fn on_checked(&self, number: BatchNumber, is_intact: bool) {
@@ -269,23 +307,23 @@ impl Replica {
     /// From now on the replica takes no batch and confirms no read version.
     pub fn close(&self) {
         self.sealed.set(true);
-        self.staging.update(StagedPayloads::clear);
+        if !self.spools {
+            self.staging.update(StagedPayloads::clear);
+        }
     }
 
-    /// Closes the replica, and says what it holds. That includes batches whose write is still under
-    /// way, so it covers all that will ever be acknowledged.
     /// The last batch that the log holds, or has heard to be committed.
     pub fn newest_version(&self) -> Version {
         let held = self.batches.borrow().last_key_value().map(|(_, held)| held.version);
-        self.watermark.get().version.max(held.unwrap_or_default())
+        self.watermark.get().max(self.cuts.end()).version.max(held.unwrap_or_default())
     }
 
-    pub fn seal(&self) -> SealReply {
-        self.close();
-        let watermark = self.watermark.get();
+    /// Includes what is still being written, so once the replica is closed it covers all that will ever be acknowledged.
+    pub fn seal_reply(&self) -> SealReply {
+        let watermark = self.filed.get();
         let batches = self.batches.borrow();
         let tail = batches.range(watermark.number.next()..);
         let tail = tail.map(|(&number, held)| BatchId { number, version: held.version }).collect();
-        SealReply { memory: self.memory, watermark, tail }
+        SealReply { memory: self.memory, watermark, tail, decisions: self.cuts.decisions() }
     }
 }

@@ -9,7 +9,7 @@
 //! | 4 | the length of the body |
 //! | 4 | checksum of the length |
 //! | 8 | checksum of the body |
-//! | … | body: a [stored] [`Frame`], which begins with its version |
+//! | … | body: a [stored] [`Frame`] or [`Spooled`], which begins with its version. That is from 128 on for the second |
 //!
 //! Before its frames, a segment may have the [`Index`] of the one before, laid out likewise under
 //! `LIdx`.
@@ -21,7 +21,13 @@
 //! not tell a torn write from later damage: a log that restarts is never believed alone, and never
 //! writes to an old segment. But a frame that checks out and cannot be decoded stops the node.
 
-use std::{collections::BTreeSet, io, rc::Rc, sync::Arc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    rc::Rc,
+    sync::Arc,
+};
 
 use bytes::{Buf, Bytes};
 use ledgerline_host::{
@@ -34,11 +40,18 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{BLOCK_BYTES, Disk, File};
 
-use super::{frame::Frame, index::Index, segment_name::SegmentName};
+use super::{
+    assembly::assemble,
+    frame::{Frame, Item, Record, Spooled},
+    index::{Extent, Index},
+    segment_name::SegmentName,
+};
 
 const MAGIC: &[u8; 4] = b"LLog";
 const INDEX_MAGIC: &[u8; 4] = b"LIdx";
 const HEADER_BYTES: usize = 20;
+/// Payloads that are at most this far apart share a read.
+const GAP_BYTES_MAX: usize = 64 << 10;
 
 pub struct Segment {
     pub name: SegmentName,
@@ -52,7 +65,12 @@ pub struct Location {
     pub segment: Rc<Segment>,
     pub offset: u64,
     pub len: usize,
+    /// The length of the records that those refer to, which may lie before `offset`.
+    pub referred: usize,
 }
+
+/// Where a payload or a cut was last synced, if it has been.
+pub type Place = Rc<RefCell<Option<Location>>>;
 
 impl PartialEq for Location {
     fn eq(&self, other: &Self) -> bool {
@@ -62,30 +80,77 @@ impl PartialEq for Location {
 }
 
 impl Location {
-    /// Reads the frames, leaving out damaged ones. All look damaged if the file has been reused.
+    pub fn new(segment: Rc<Segment>, Extent { offset, len, referred }: Extent) -> Self {
+        Self { segment, offset, len, referred }
+    }
+
+    /// About how large its batches are.
+    pub fn bytes(&self) -> usize {
+        self.len.max(self.referred)
+    }
+
+    /// Reads the batches, leaving out damaged ones. All look damaged if the file has been reused.
     pub async fn read(&self) -> io::Result<Vec<Frame>> {
-        let Segment { name, file, halt } = &*self.segment;
-        let bytes = file.read(self.offset, self.len).await?;
-        let frames = frames(self.offset, &bytes, name.salt).map(|found| found.0).collect();
-        Ok(halt.unless_understood(name, frames).await)
+        self.read_with(async |offset, len| self.segment.file.read(offset, len).await).await
     }
 
     /// The batches of `generation` that the device can give back intact.
     pub async fn check(&self, generation: GenerationId) -> BTreeSet<BatchNumber> {
-        let Segment { name, file, halt } = &*self.segment;
-        let bytes = file.read_uncached(self.offset, self.len).await.unwrap_or_default();
-        let frames = frames(self.offset, &bytes, name.salt).map(|found| found.0).collect();
-        let frames: Vec<Frame> = halt.unless_understood(name, frames).await;
+        let file = &self.segment.file;
+        let read =
+            async |offset, len| Ok(file.read_uncached(offset, len).await.unwrap_or_default());
+        let frames = self.read_with(read).await.unwrap_or_default();
         let own = frames.into_iter().filter(|frame| frame.stripe.generation == generation);
         own.filter_map(|frame| Some(frame.batch?.batch_id.number)).collect()
     }
 
-    /// The run that covers both, if they are that close.
+    async fn read_with(
+        &self,
+        read: impl AsyncFn(u64, usize) -> io::Result<Bytes>,
+    ) -> io::Result<Vec<Frame>> {
+        let Segment { name, halt, .. } = &*self.segment;
+        let (mut whole, mut decisions, mut payloads) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut stretches = vec![(self.offset, self.len)];
+        while let Some((start, len)) = stretches.pop() {
+            let bytes = read(start, len).await?;
+            let mut earlier = BTreeMap::new();
+            for (record, offset, _) in frames(start, &bytes, name.salt) {
+                match halt.unless_understood(name, record).await {
+                    Record::Spooled(Spooled { item: Item::Payload(_, payload), .. }) => {
+                        payloads.insert(offset, payload);
+                    }
+                    _ if start < self.offset => {}
+                    Record::Whole(frame) => whole.push(frame),
+                    Record::Spooled(Spooled { stripe, watermark, item }) => {
+                        let Item::Decision(decision, extents) = item else { continue };
+                        earlier.extend(extents.iter().copied().filter(|it| it.0 < start));
+                        decisions.push((stripe, watermark, decision, extents));
+                    }
+                }
+            }
+            for (offset, len) in earlier {
+                let last =
+                    stretches.pop_if(|(at, len)| offset <= *at + (*len + GAP_BYTES_MAX) as u64);
+                let start = last.map_or(offset, |(start, _)| start);
+                stretches.push((start, (offset - start) as usize + len));
+            }
+        }
+        whole.extend(decisions.into_iter().filter_map(|(stripe, watermark, decision, extents)| {
+            let own = extents.iter().map(|(offset, _)| payloads.get(offset).cloned());
+            let batch = assemble(&decision, own.collect::<Option<_>>()?)?;
+            Some(Frame { stripe, watermark, batch: Some(batch.into()) })
+        }));
+        Ok(whole)
+    }
+
+    /// The run that covers both, if they are that close and that small.
     pub fn joined(&self, other: &Self, bytes_max: u64) -> Option<Self> {
         let offset = self.offset.min(other.offset);
         let len = (self.offset + self.len as u64).max(other.offset + other.len as u64) - offset;
-        let are_close = Rc::ptr_eq(&self.segment, &other.segment) && len <= bytes_max;
-        are_close.then(|| Self { segment: self.segment.clone(), offset, len: len as usize })
+        let (segment, referred) = (self.segment.clone(), self.referred + other.referred);
+        let joined = Self { segment, offset, len: len as usize, referred };
+        Some(joined)
+            .filter(|it| Rc::ptr_eq(&it.segment, &other.segment) && it.bytes() as u64 <= bytes_max)
     }
 }
 
@@ -136,10 +201,13 @@ impl Write {
 }
 
 impl Segment {
-    pub fn encode(self: &Rc<Self>, frame: &Frame, write: &mut Write) -> Location {
+    pub fn encode(self: &Rc<Self>, record: &Record, write: &mut Write) -> Location {
         let offset = write.end();
-        write.push(MAGIC, frame, self.name.salt);
-        Location { segment: self.clone(), offset, len: (write.end() - offset) as usize }
+        match record {
+            Record::Whole(frame) => write.push(MAGIC, frame, self.name.salt),
+            Record::Spooled(spooled) => write.push(MAGIC, spooled, self.name.salt),
+        }
+        Location::new(self.clone(), Extent::of(record, offset, (write.end() - offset) as usize))
     }
 
     pub fn encode_index(&self, predecessors: &Index, write: &mut Write) {
@@ -158,15 +226,30 @@ impl Segment {
         Ok(self.halt.unless_understood(self.name, index).await)
     }
 
-    /// Reads the whole segment, and lists the frames that are intact. Also counts its bad blocks.
-    pub async fn scan(self: &Rc<Self>, disk: &dyn Disk) -> io::Result<(Index, usize)> {
-        let (content, bad_blocks) = read_and_count(disk, &*self.file, usize::MAX).await?;
-        let mut index = Index::new(self.name);
-        for (frame, offset, len) in frames(0, &content, self.name.salt) {
-            let frame = self.halt.unless_understood(self.name, frame).await;
-            index.note(&frame, offset, len);
-        }
+    /// Lists the records that are intact, as are those that they refer to. Also counts the bad blocks.
+    pub async fn scan(&self, disk: &dyn Disk) -> io::Result<(Index, usize)> {
+        let (mut index, mut intact) = (Index::new(self.name), BTreeSet::new());
+        let note = |record: Record, offset, len| {
+            intact.insert((offset, len));
+            if record.references().iter().all(|it| intact.contains(it)) {
+                index.note(&record, offset, len);
+            }
+        };
+        let bad_blocks = self.visit(disk, note).await?;
         Ok((index, bad_blocks))
+    }
+
+    /// Reads the whole segment, and hands over each intact record with its offset and length. Counts the bad blocks.
+    pub async fn visit(
+        &self,
+        disk: &dyn Disk,
+        mut visit: impl FnMut(Record, u64, usize),
+    ) -> io::Result<usize> {
+        let (content, bad_blocks) = read_and_count(disk, &*self.file, usize::MAX).await?;
+        for (record, offset, len) in frames(0, &content, self.name.salt) {
+            visit(self.halt.unless_understood(self.name, record).await, offset, len);
+        }
+        Ok(bad_blocks)
     }
 }
 
@@ -176,7 +259,7 @@ pub fn frames(
     start: u64,
     content: &[u8],
     salt: u64,
-) -> impl Iterator<Item = (Result<Frame, FormatError>, u64, usize)> {
+) -> impl Iterator<Item = (Result<Record, FormatError>, u64, usize)> {
     let mut at = 0;
     std::iter::from_fn(move || {
         loop {
@@ -184,7 +267,11 @@ pub fn frames(
             match intact_body(&content[offset..], salt ^ (start + offset as u64)) {
                 Some(body) => {
                     at = offset + HEADER_BYTES + body.len();
-                    return Some((stored::decode(body), start + offset as u64, at - offset));
+                    let record = match body.first() >= Some(&Spooled::VERSION_MIN) {
+                        true => stored::decode(body).map(Record::Spooled),
+                        false => stored::decode(body).map(Record::Whole),
+                    };
+                    return Some((record, start + offset as u64, at - offset));
                 }
                 None => at = offset + 1,
             }
@@ -241,7 +328,7 @@ mod tests {
         let (name, halt) = (SegmentName { sequence: 1, salt: 7, writer: None }, Halt::default());
         let (len, file) = (content.len(), Arc::new(Fixed(content)));
         let segment = Rc::new(Segment { name, file, halt: halt.clone() });
-        assert!(Location { segment, offset: 0, len }.read().now_or_never().is_none());
+        assert!(Location { segment, offset: 0, len, referred: 0 }.read().now_or_never().is_none());
         assert!(halt.wait().now_or_never().unwrap().to_string().contains(&name.file_name()));
     }
 }

@@ -155,10 +155,10 @@ impl Log {
         };
         let mut frames = Vec::from_iter(index.listings.into_iter().flat_map(|it| it.batches));
         frames.retain(|(batch, ..)| self.may_be_dropped(batch.version, point));
-        frames.sort_by_key(|&(_, offset, _)| offset);
+        frames.sort_by_key(|(_, extent)| extent.offset);
         let mut spans: Vec<Location> = Vec::new();
-        for (_, offset, len) in frames {
-            let next = Location { segment: segment.clone(), offset, len };
+        for (_, extent) in frames {
+            let next = Location::new(segment.clone(), extent);
             let joined = spans.last().and_then(|last| last.joined(&next, SPAN_BYTES_MAX));
             spans.pop_if(|_| joined.is_some());
             spans.push(joined.unwrap_or(next));

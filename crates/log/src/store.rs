@@ -7,12 +7,12 @@ use std::{collections::VecDeque, io, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_host::{Settings, halt::Halt};
-use ledgerline_protocol::{BatchNumber, GenerationId, Version};
+use ledgerline_protocol::{BatchNumber, GenerationId, Version, messages::log::Stripe};
 use ledgerline_runtime::{Disk, Instant, Runtime, probe};
 
 use super::{
-    frame::Frame,
-    index::Index,
+    frame::Record,
+    index::{Index, Listing},
     segment::{Location, Segment, Write},
     segment_name::{SegmentName, Writer},
 };
@@ -28,6 +28,8 @@ const ZEROS_AHEAD_DIVISOR: u64 = 128;
 const ZEROED_WRITES_MIN: usize = 8;
 /// The size of a write that only tests the disk.
 const TEST_WRITE_BYTES: usize = 64 << 10;
+/// A segment is at least this many times as long as what its first write has [spooled](super::spool), most of it again.
+const FIRST_SPOOLS_MIN: u64 = 4;
 const OPENED_AT_ONCE: usize = 16;
 /// A [purge](Store::purge_if_due) of the logs copies nothing, so it can come far more often than a store's.
 const PURGE_INTERVAL_MAX: Duration = Duration::from_hours(12);
@@ -61,12 +63,14 @@ struct Active {
     end: u64,
     /// How far its file has been written, in this use or an earlier one.
     filled: u64,
+    /// It is closed once it is this long.
+    limit: u64,
 }
 
 struct Closed {
     segment: Rc<Segment>,
-    /// The segment's last batch of each stripe.
-    lasts: Vec<(GenerationId, BatchNumber)>,
+    /// The segment's last batch of each stripe, and whether it has spooled records of that.
+    lasts: Vec<(GenerationId, BatchNumber, bool)>,
     /// Then it may hold more than is known, so it gets no index, and each start scans it anew.
     has_bad_blocks: bool,
     newest: Version,
@@ -144,15 +148,15 @@ impl Store {
         Ok(store)
     }
 
-    /// Makes `frames` durable with one write. With none, it only tries whether the disk works.
-    pub async fn append(
+    /// The segment that a write of these `stripes` will go to, unless that is a new one.
+    pub fn segment_for(
         &mut self,
-        frames: &[Frame],
+        stripes: &[Stripe],
         writer: Option<Writer>,
-    ) -> io::Result<Vec<Location>> {
+    ) -> Option<Rc<Segment>> {
         // An earlier build keeps a segment only for the last of a generation's stripes in it.
         let has_other_stripe = |active: &mut Active| {
-            frames.iter().any(|Frame { stripe, .. }| {
+            stripes.iter().any(|stripe| {
                 active.index.listing(stripe.generation).is_some_and(|it| it.stripe != *stripe)
             })
         };
@@ -160,12 +164,21 @@ impl Store {
         if let Some(active) = self.active.take_if(is_unfit) {
             self.close(active.segment, active.index, 0);
         }
+        self.active.as_ref().map(|active| active.segment.clone())
+    }
+
+    /// Makes `frames` durable with one write, after [`Self::segment_for`]. With none, it only tries whether the disk works.
+    pub async fn append(
+        &mut self,
+        frames: &[Record],
+        writer: Option<Writer>,
+    ) -> io::Result<Vec<Location>> {
         let mut active = match self.active.take() {
             Some(active) => active,
             None => self.new_segment(writer).await?,
         };
         let start = active.end;
-        let bytes_expected = frames.iter().map(Frame::bytes_expected).sum();
+        let bytes_expected = frames.iter().map(Record::bytes_expected).sum();
         let mut write = Write::new(start, bytes_expected, active.segment.file.block_bytes());
         if let Some(index) = self.unwritten_index.take() {
             active.segment.encode_index(&index, &mut write);
@@ -174,6 +187,12 @@ impl Store {
             frames.iter().map(|f| active.segment.encode(f, &mut write)).collect();
         write.pad_to_block();
         active.end = write.end();
+        if start == 0 {
+            let spooled =
+                frames.iter().zip(&locations).filter(|it| matches!(it.0, Record::Spooled(_)));
+            let bytes: u64 = spooled.map(|(_, at)| at.len as u64).sum();
+            active.limit = active.limit.max(FIRST_SPOOLS_MIN * bytes);
+        }
         let zeros = (self.segment_bytes / ZEROS_AHEAD_DIVISOR) as usize;
         if frames.is_empty() {
             write.pad_to(TEST_WRITE_BYTES);
@@ -193,7 +212,7 @@ impl Store {
                 .for_each(|(frame, at)| active.index.note(frame, at.offset, at.len));
         }
         // After a failed sync, nobody knows what the rest of the file holds.
-        match written.is_ok() && active.end < self.segment_bytes {
+        match written.is_ok() && active.end < active.limit {
             true => self.active = Some(active),
             false => self.close(active.segment, active.index, 0),
         }
@@ -215,7 +234,8 @@ impl Store {
     }
 
     fn close(&mut self, segment: Rc<Segment>, index: Index, bad_blocks: usize) {
-        let lasts = index.listings().map(|of| (of.stripe.generation, of.last())).collect();
+        let last = |of: &Listing| (of.stripe.generation, of.last(), of.has_spool);
+        let lasts = index.listings().map(last).collect();
         self.closed.push(Closed {
             segment,
             lasts,
@@ -242,6 +262,7 @@ impl Store {
             index: Index::new(name),
             end: 0,
             filled,
+            limit: self.segment_bytes,
         })
     }
 
@@ -277,14 +298,16 @@ impl Store {
         are_old_batches_wanted: bool,
     ) -> Vec<String> {
         let active = self.active.as_ref();
-        let is_spent = |&(generation, last): &(GenerationId, BatchNumber)| match wanted(generation)
-        {
-            Wanted::None => true,
-            Wanted::Above(trim) => last <= trim,
-            Wanted::AboveAndTail(trim) => active
-                .and_then(|active| active.index.listing(generation))
-                .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
-        };
+        let is_spent =
+            |&(generation, last, has_spool): &(_, BatchNumber, bool)| match wanted(generation) {
+                Wanted::None => true,
+                // Only a cluster that works has a trim point.
+                Wanted::Above(trim) => last <= trim && (!has_spool || trim.0 > 0),
+                Wanted::AboveAndTail(trim) => active
+                    .and_then(|active| active.index.listing(generation))
+                    .filter(|newest| newest.has_spool || !has_spool)
+                    .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
+            };
         let is_unknown = |it: &Closed| it.has_bad_blocks && are_old_batches_wanted;
         let spent =
             self.closed.extract_if(.., |it| !is_unknown(it) && it.lasts.iter().all(is_spent));

@@ -136,7 +136,8 @@ impl ClusterState {
     pub fn retire(&mut self, logs: &LogSet, successor: &LogSet) {
         let is_needed = logs.first < successor.first || logs.opening < successor.opening;
         if is_needed || self.retired.is_empty() {
-            self.retired.push(logs.clone());
+            let teams = logs.batch_teams().to_vec();
+            self.retired.push(LogSet { teams, has_order_team: false, ..*logs });
         }
     }
 
@@ -356,16 +357,29 @@ pub struct LogSet {
     pub opening: BatchId,
     #[serde(deserialize_with = "whole_teams")]
     pub teams: Vec<LogTeam>,
+    /// The last of `teams` is the *order team*. It holds no batch, but makes the sequencer's decisions durable until
+    /// the others have. A retired set has none.
+    pub has_order_team: bool,
 }
 
 impl LogSet {
+    /// The teams over which the batches are striped.
+    pub fn batch_teams(&self) -> &[LogTeam] {
+        &self.teams[..self.order_team().unwrap_or(self.teams.len())]
+    }
+
+    /// Its index.
+    pub fn order_team(&self) -> Option<usize> {
+        (self.has_order_team && self.teams.len() > 1).then(|| self.teams.len() - 1)
+    }
+
     fn are_whole<T>(teams: &[Vec<T>]) -> bool {
         !teams.is_empty() && teams.iter().all(|it| (COPIES..=LOG_TEAM_SIZE).contains(&it.len()))
     }
 
     /// The index of the team that holds batch `number`.
     pub fn team_of(&self, number: BatchNumber) -> usize {
-        (number.0 % self.teams.len() as u64) as usize
+        (number.0 % self.batch_teams().len() as u64) as usize
     }
 
     /// Names each of a team's `holders` that has moved, in the place of a member that is not where it
@@ -470,6 +484,7 @@ mod tests {
             proxies: vec![process.clone()],
             resolvers: vec![ResolverPartition { begin: Key::new(), process: process.clone() }],
             logs: LogSet {
+                has_order_team: false,
                 generation: GenerationId { ordinal: 1, attempt: 0 },
                 predecessor: None,
                 first: BatchNumber(1),

@@ -33,5 +33,5 @@ pub fn key_bytes_max(key: &[u8]) -> usize {
 
 /// The most proxies, resolvers or teams of logs that a generation has at once.
 pub const ROLES_MAX: usize = 256;
-/// Logs never have more batches above the watermark. A recovery may keep or drop those.
+/// Logs never have more batches above the filed mark. A recovery may keep or drop those.
 pub const UNCONFIRMED_BATCHES_MAX: u64 = 8192;

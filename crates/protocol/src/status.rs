@@ -23,6 +23,8 @@ pub enum Role {
     Proxy,
     Resolver,
     Log,
+    /// Beside `Log`, for a member of the order team.
+    Order,
     Storage,
     Distributor,
 }

@@ -9,9 +9,9 @@ use std::{rc::Rc, time::Duration};
 use futures::future::OptionFuture;
 use ledgerline_host::payload_room::RECALL_INTERVAL;
 use ledgerline_protocol::{
-    BatchId,
+    BatchId, BatchNumber,
     messages::{
-        log::{Payload, PayloadId, Stage, StagedChunk},
+        log::{Label, Payload, PayloadId, Stage, StagedChunk},
         proxy::{Abort, CommitOutcome, Refusal},
         resolver::CheckId,
     },
@@ -29,6 +29,9 @@ use super::{
     refused,
     transaction::Transaction,
 };
+
+/// With an order team, logs keep a payload for so many windows, unless they hear sooner what has become of it.
+const KEPT_WINDOWS: u64 = 2;
 
 /// All that is needed to send some transactions.
 pub(super) struct Outgoing {
@@ -147,7 +150,8 @@ impl Proxy {
         };
         let waited = runtime.now() - began;
 
-        let stage = Stage { generation: self.id(), id, settled_below, payload };
+        let label = self.label(id, settled_below).await?;
+        let stage = Stage { label, payload };
         let transfer = self.stage_in_pieces(team, &stage);
         let mut holders = match &transfer {
             None => self.stage(team, stage),
@@ -168,19 +172,44 @@ impl Proxy {
             }
         };
         let checking = self.check(CheckId { payload: id, attempt: 0 }, &checks, bytes).await;
-        self.await_holders(&mut holders, bytes).await.inspect_err(|_| room.on_settled())?;
+        self.await_holders(&mut holders, bytes)
+            .await
+            .inspect_err(|_| room.on_settled(BatchNumber(0)))?;
 
         // Watches show all that is committed, so it is not enough to withhold the answer.
-        let deadline = deadline.into_iter().chain(self.limit().filter(|_| is_fenced)).min();
+        let deadline = [deadline, label.deadline, self.limit().filter(|_| is_fenced)]
+            .into_iter()
+            .flatten()
+            .min();
         let ordering =
             Ordering { id, team, bytes, holds_turn, is_chunked, deadline, began, checks };
         let last_batch = self.order_all(&ordering, checking, &mut holders, answer).await;
-        room.on_settled();
+        if self.knows_outcomes() {
+            room.on_settled(self.watermark.get().number);
+        }
         self.note_punctual(holders);
         if last_batch.is_some() && waited >= RECALL_INTERVAL {
             self.on_recaller_committed(bytes, runtime.now() - began - waited);
         }
         Ok(last_batch)
+    }
+
+    async fn label(&self, id: PayloadId, settled_below: u64) -> Result<Label, Unordered> {
+        if let Some(logs) = self.order_team.as_ref().filter(|_| !self.is_informed.get()) {
+            let asked = self.unless_failed(self.ask_order_team(logs)(self));
+            Box::pin(asked).await.map_err(|_| Unordered::Never)?;
+        }
+        let (watermark, window) = (self.watermark.get(), self.host.settings.window_versions);
+        let deadline =
+            self.order_team.as_ref().map(|_| watermark.version.plus(KEPT_WINDOWS * window));
+        let label = Label { generation: self.id(), id, settled_below, watermark, deadline };
+        self.knows_outcomes().then_some(label).ok_or(Unordered::Never)
+    }
+
+    /// Whether the logs may be told that payloads are settled. The orders of a proxy that has failed may yet commit, and
+    /// with an order team that rests on the logs' keeping their payloads.
+    fn knows_outcomes(&self) -> bool {
+        self.order_team.is_none() || !self.failed.get()
     }
 
     /// Room and pieces may take seconds, for which smaller payloads need not wait.

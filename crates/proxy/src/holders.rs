@@ -2,6 +2,8 @@
 //!
 //! Only then may it be ordered, since everything after it would wait. But a proxy that is alone, and shares the
 //! sequencer's process, cannot stall by itself, and its payloads reach the logs ahead of the decisions. It does not ask.
+//!
+//! With an order team, a log answers once it has synced the payload, and the commit rests on that word.
 
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnord
 use ledgerline_host::memory::Share;
 use ledgerline_protocol::{
     limits::COPIES,
-    messages::log::{ConfirmStaged, Stage},
+    messages::log::{ConfirmStaged, Label, Stage},
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke, race};
@@ -59,7 +61,7 @@ impl Proxy {
     /// A fourth log that has far more unread than is in flight is behind the three that commit. It
     /// goes without, so that it cannot fill this node's memory.
     pub(super) fn stage(&self, team: usize, stage: Stage) -> Holders {
-        let (logs, &Stage { generation, id, .. }) = (&self.log_teams[team], &stage);
+        let (logs, Label { generation, id, .. }) = (&self.log_teams[team], stage.label);
         let slack = self.host.settings.memory(Share::CommitQueue) / 2;
         let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
         let is_behind =
@@ -70,7 +72,7 @@ impl Proxy {
         Peer::notify(members.clone().map(|member| &logs[member]), &stage);
 
         let mut holders = Holders::known(team, id.sequence, members.clone());
-        if !self.is_lone() {
+        if !self.is_lone() || self.order_team.is_some() {
             holders.silent = std::mem::take(&mut holders.sure);
             holders.replies.extend(members.map(|member| {
                 let reply = logs[member].call(&ConfirmStaged { generation, id });
@@ -124,13 +126,15 @@ impl Proxy {
         Err(Unordered::Never)
     }
 
-    /// Those that have the payload, and a fourth that had the last one in time.
+    /// Those that have the payload, and without an order team a fourth that had the last one in time.
     ///
     /// Payloads share a batch only if the same three hold them all. If each named just its first three, few would. Should
     /// the fourth fail the proxy now, the batch still has three logs unless another log fails another proxy too.
     pub(super) fn likely_holders(&self, holders: &mut Holders) -> u8 {
         holders.take_replies();
-        holders.sure | holders.silent & self.punctual_logs[holders.team].get()
+        let punctual =
+            if self.order_team.is_some() { 0 } else { self.punctual_logs[holders.team].get() };
+        holders.sure | holders.silent & punctual
     }
 
     /// The payload has been settled.

@@ -13,6 +13,7 @@ mod checks;
 mod chunked_commit;
 mod commit;
 mod holders;
+mod order_team;
 mod orders;
 mod outcome;
 mod pieces;
@@ -79,7 +80,10 @@ pub struct Proxy {
     complainer: Complainer,
     sequencer: Peer,
     routes: Routes,
+    /// Those that hold batches.
     log_teams: Vec<Vec<Peer>>,
+    order_team: Option<Vec<Peer>>,
+    opening: BatchId,
     /// For each log, the connection for [`pieces`], and the line of the payloads that wait for it.
     transfer_lines: Vec<Vec<(Peer, Mutex<()>)>>,
     /// How much of its own part of the [`room`] is taken.
@@ -100,8 +104,10 @@ pub struct Proxy {
     /// How many rounds have gone to the logs.
     teams_asked: Cell<usize>,
     failed: Signal<bool>,
-    /// The highest that the sequencer has told this proxy of.
-    watermark: Cell<BatchId>,
+    /// The highest that this proxy knows of.
+    watermark: Signal<BatchId>,
+    /// It has heard of one.
+    is_informed: Cell<bool>,
     admission_queues: AdmissionQueues,
     resolve_lines: ClientLines,
     fence_line: resolve::ResolveLine,
@@ -131,7 +137,8 @@ impl Proxy {
         place: usize,
     ) -> Rc<Self> {
         let peer = |process: &ledgerline_protocol::Process| host.rpc.peer(&process.address);
-        let (teams, bulk) = (generation.logs.teams.iter(), host.rpc.separate());
+        let logs = &generation.logs;
+        let (teams, bulk) = (logs.batch_teams().iter(), host.rpc.separate());
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             generation: generation.id(),
@@ -145,17 +152,20 @@ impl Proxy {
                 .map(|it| it.iter().map(|log| (bulk.peer(&log.address), Mutex::new(()))).collect())
                 .collect(),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
+            order_team: logs.order_team().map(|team| logs.teams[team].iter().map(peer).collect()),
+            opening: logs.opening,
             own_room_used: Signal::default(),
             borrowable: Semaphore::new(PARTS_OF_A_PROXY_MAX as usize).into(),
             is_slow: Cell::default(),
             link_test: LinkTest::default(),
-            punctual_logs: vec![Cell::new(u8::MAX); generation.logs.teams.len()],
+            punctual_logs: vec![Cell::new(u8::MAX); logs.batch_teams().len()],
             awaiting_holders: RefCell::default(),
             rounds: Signal::default(),
             is_round_wanted: Signal::default(),
             teams_asked: Cell::default(),
             failed: Signal::new(false),
-            watermark: generation.logs.opening.into(),
+            watermark: Signal::new(logs.opening),
+            is_informed: Cell::default(),
             resolve_lines: ClientLines::new(resolve::RESOLVES_AT_ONCE),
             fence_line: Default::default(),
             admission_queues: AdmissionQueues::new(host.runtime.now()),
@@ -177,6 +187,7 @@ impl Proxy {
         let work = async {
             let rounds = race(seldom(self.serve_confirming_readers()), seldom(self.begin_rounds()));
             let routes = race(self.follow_routes(), self.follow_routing());
+            let rounds = race(rounds, seldom(self.follow_order_team()));
             let upkeep = race(seldom(self.drive_admission_queues()), seldom(routes));
             match race(rounds, upkeep).await {}
         };
@@ -281,7 +292,10 @@ impl Proxy {
     }
 
     fn raise_watermark(&self, watermark: BatchId) {
-        self.watermark.update(|known| known.max(watermark));
+        if watermark > self.watermark.get() {
+            self.watermark.set(watermark);
+        }
+        self.is_informed.set(true);
     }
 
     async fn unless_failed<T>(

@@ -220,6 +220,14 @@ impl Proxy {
             conditions,
         });
         async move {
+            // Losers too are answered only once their batch is committed, so that their retry sees what beat them.
+            let reply = async {
+                let reply = reply.await;
+                if let (Ok(Ok(ordered)), Some(_)) = (&reply, &self.order_team) {
+                    self.watermark.wait_until(|watermark| *watermark >= ordered.batch_id).await;
+                }
+                reply
+            };
             let failed = self.failed.wait_until(|failed| *failed).map(|()| Err(RpcError::Lost));
             let reply =
                 race(race(reply, async { match self.watch_sequencer().await {} }), failed).await;

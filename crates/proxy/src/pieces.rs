@@ -102,11 +102,10 @@ impl Proxy {
             false => return None,
         };
         let bytes = Bytes::from(codec::encode(&stage.payload));
-        let Stage { generation, id, settled_below, .. } = *stage;
         let pieces = Rc::from_iter((0..bytes.len()).step_by(piece_bytes).map(|offset| {
             let end = bytes.len().min(offset + piece_bytes);
             let (is_last, bytes) = (end == bytes.len(), bytes.slice(offset..end));
-            StagePiece { generation, id, settled_below, offset, is_last, bytes }
+            StagePiece { label: stage.label, offset, is_last, bytes }
         }));
         let (state, spare) = (Signal::<State>::default(), Rc::new(OnceCell::new()));
         let (began, total_bytes) = (self.host.runtime.now(), bytes.len());

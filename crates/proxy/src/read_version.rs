@@ -8,11 +8,18 @@
 //!
 //! A client can ask the logs itself, and save a round trip. Its request then needs only roles of this
 //! node, and waits for no round.
+//!
+//! An [order team](super::order_team) gives both facts in one answer.
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{Either, try_join},
+    stream::FuturesUnordered,
+};
 use ledgerline_protocol::{
+    BatchId,
     early_reads::Probes,
     limits::COPIES,
     messages::{
@@ -21,7 +28,7 @@ use ledgerline_protocol::{
         sequencer::GetWatermark,
     },
 };
-use ledgerline_rpc::{PendingReply, Responder};
+use ledgerline_rpc::{Peer, Responder, RpcError};
 use ledgerline_runtime::{Instant, Signal};
 
 use super::{Failed, Proxy};
@@ -61,7 +68,7 @@ impl Readers {
 
 /// Heartbeats find a frozen sequencer sooner. This outlasts two retransmissions, so that a proxy that
 /// loses packets does not get the sequencer replaced.
-const SEQUENCER_TIMEOUTS: f32 = 3.0;
+pub(super) const SEQUENCER_TIMEOUTS: f32 = 3.0;
 
 impl Proxy {
     /// Probes that are not permitted get no proof.
@@ -83,13 +90,15 @@ impl Proxy {
         let load_percent = self.host.directives.read(|directives| directives.load_percent);
         let is_invited = self.invitations.borrow_mut().on_request(arrival, load_percent)
             && priority == Priority::Normal
+            && self.order_team.is_none()
             && self.network_load() < 1.0
             && self.sequencer.address() == self.host.address();
         let is_sample = self.network_load() > 0.0 && arrival >= self.next_sample.get();
         if is_sample {
             self.next_sample.set(arrival + SAMPLE_INTERVAL);
         }
-        let is_confirming = confirming == Some(self.id()) && !is_sample;
+        let is_confirming =
+            confirming == Some(self.id()) && !is_sample && self.order_team.is_none();
         let is_upkeep = priority == Priority::System
             && reply.trust() != ledgerline_protocol::Trust::Client
             && is_upkeep;
@@ -134,25 +143,22 @@ impl Proxy {
             readers.rounds_in_flight += 1;
             std::mem::take(&mut readers.waiting)
         });
-        let (this, generation) = (self.clone(), self.id());
-        let (acknowledged, began) = (self.watermark.get(), self.host.runtime.now());
-        let watermark = self.sequencer.call(&GetWatermark { generation });
-        let confirmations = team.map(|team| {
-            let logs = self.log_teams[team].iter();
-            (team, logs.map(|log| log.call(&ConfirmUnsealed { generation })).collect())
-        });
+        let (this, acknowledged, began) =
+            (self.clone(), self.watermark.get(), self.host.runtime.now());
+        let asked = match &self.order_team {
+            Some(logs) => Either::Left(self.ask_order_team(logs)),
+            None => Either::Right(self.ask_sequencer(team)),
+        };
         let proving = self.prove(&mut round);
         async move {
             let metrics = &this.host.metrics;
-            let watermark =
-                this.expect(&this.sequencer, "sequencer", SEQUENCER_TIMEOUTS, watermark);
-            let confirmed = try_join(watermark, async {
-                let Some((team, replies)) = confirmations else { return Ok(()) };
-                Box::pin(this.await_confirmations(team, replies)).await
-            });
+            let confirmed = match asked {
+                Either::Left(answer) => Either::Left(Box::pin(answer(&this))),
+                Either::Right(answer) => Either::Right(answer(&this)),
+            };
             let confirmed = this.host.timed(&metrics.stages.read_version, confirmed);
             let version = match this.unless_failed(confirmed).await {
-                Ok((watermark, ())) => {
+                Ok(watermark) => {
                     assert!(watermark >= acknowledged, "a read version misses a commit");
                     this.raise_watermark(watermark);
                     Ok(watermark.version)
@@ -183,19 +189,38 @@ impl Proxy {
         }
     }
 
-    /// Ends once three of the team's logs have said that they are not sealed.
-    async fn await_confirmations(
+    /// Asks now, and the logs of `team` too. Ends with the sequencer's watermark.
+    fn ask_sequencer(
         &self,
-        team: usize,
-        replies: Vec<PendingReply<Result<(), LogError>>>,
-    ) -> Result<(), Failed> {
-        let team = &self.log_teams[team];
-        let numbered =
-            |(member, reply): (usize, PendingReply<_>)| reply.map(move |it| (member, it));
-        let mut replies: FuturesUnordered<_> =
-            replies.into_iter().enumerate().map(numbered).collect();
-        let (mut silent, mut confirmed) = (Vec::from_iter(0..team.len()), 0);
-        while confirmed < COPIES {
+        team: Option<usize>,
+    ) -> impl AsyncFnOnce(&Self) -> Result<BatchId, Failed> + use<> {
+        let generation = self.id();
+        let watermark = self.sequencer.call(&GetWatermark { generation });
+        let confirmations = team.map(|team| {
+            let logs = self.log_teams[team].iter();
+            (team, logs.map(|log| log.call(&ConfirmUnsealed { generation })).collect())
+        });
+        async move |this| {
+            let watermark =
+                this.expect(&this.sequencer, "sequencer", SEQUENCER_TIMEOUTS, watermark);
+            let confirmed = try_join(watermark, async {
+                let Some((team, replies)) = confirmations else { return Ok(Vec::new()) };
+                Box::pin(this.await_confirmations(&this.log_teams[team], replies)).await
+            });
+            Ok(confirmed.await?.0)
+        }
+    }
+
+    /// Ends with the answers of the first three of the `team` to say that they are not sealed.
+    pub(super) async fn await_confirmations<T>(
+        &self,
+        team: &[Peer],
+        replies: Vec<impl Future<Output = Result<Result<T, LogError>, RpcError>>>,
+    ) -> Result<Vec<T>, Failed> {
+        let numbered = replies.into_iter().enumerate().map(|(at, it)| it.map(move |it| (at, it)));
+        let mut replies = FuturesUnordered::from_iter(numbered);
+        let (mut silent, mut confirmed) = (Vec::from_iter(0..team.len()), Vec::new());
+        while confirmed.len() < COPIES {
             let (suspect, late) = (team[silent[0]].address(), "keeps a proxy waiting, as log");
             let reached = || team[silent[0]].requests_reached();
             let reply = self.complainer.watch(suspect, late, 2.0, reached, replies.next()).await;
@@ -203,11 +228,11 @@ impl Proxy {
             silent.retain(|&other| other != member);
             match reply.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string()))
             {
-                Ok(()) => confirmed += 1,
-                Err(_) if confirmed + silent.len() >= COPIES => {}
+                Ok(answer) => confirmed.push(answer),
+                Err(_) if confirmed.len() + silent.len() >= COPIES => {}
                 Err(error) => return Err(self.fail(&team[member], format!("{error}, as log"))),
             }
         }
-        Ok(())
+        Ok(confirmed)
     }
 }

@@ -18,7 +18,8 @@ use futures::{
 };
 use ledgerline_host::pacing::heavy_hitter::Standing;
 use ledgerline_protocol::{
-    BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version, Versionstamp,
+    BatchId, BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version, Versionstamp,
+    messages::sequencer::GetWatermark,
     messages::{
         log::{FindCommits, FoundCommits},
         proxy::{CommitOutcome, Priority, Refusal, Resolution, ResolveCommits},
@@ -28,7 +29,7 @@ use ledgerline_rpc::{CallerId, Responder};
 use ledgerline_runtime::probe;
 use tokio::sync::Semaphore;
 
-use super::{Proxy, transaction::Transaction};
+use super::{Failed, Proxy, transaction::Transaction};
 
 /// A request's fence counts as this many attempts, however few it names.
 const FENCE_ATTEMPTS_MIN: usize = 64;
@@ -119,7 +120,7 @@ impl Proxy {
         // Fences go ahead of all commits, and any client may ask for them.
         let fence = self.fence_line.run(ids.len().max(FENCE_ATTEMPTS_MIN), self.fence(&ids));
         let fence = fence.await?;
-        let watermark = self.watermark.get();
+        let watermark = self.searchable_end().await?;
         let cluster_state = self.host.cluster_state().ok_or(Refusal::Unavailable)?;
 
         let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
@@ -153,6 +154,16 @@ impl Proxy {
             }
         };
         Ok(attempts.iter().map(resolution).collect())
+    }
+
+    /// A batch no earlier than any that this proxy knows to be committed, up to which three logs can search each.
+    async fn searchable_end(&self) -> Result<BatchId, Refusal> {
+        if self.order_team.is_none() {
+            return Ok(self.watermark.get());
+        }
+        let filed = self.sequencer.call(&GetWatermark { generation: self.id() });
+        let filed = self.unless_failed(async { filed.await.map_err(|_| Failed) });
+        filed.await.map_err(|Failed| Refusal::Unavailable)
     }
 
     /// Commits a fence for `ids`. Every resolver gets all of it, so a long one goes in parts, each of
@@ -189,7 +200,7 @@ impl Proxy {
         for logs in cluster_state.log_sets().rev() {
             if logs.first <= last {
                 let generation = logs.generation;
-                searches.extend(logs.teams.iter().enumerate().map(|(team, members)| {
+                searches.extend(logs.batch_teams().iter().enumerate().map(|(team, members)| {
                     let request = FindCommits { generation, team, after, last, ids: ids.into() };
                     search_past_gaps(request, |request| self.search_members(members, request))
                 }));

@@ -6,9 +6,12 @@ use futures::future::join_all;
 use ledgerline_host::payload_room::{
     BYTES_PER_SECOND_MIN, PARTS_OF_A_PROXY_MAX, PayloadRoom, RECALL_INTERVAL,
 };
-use ledgerline_protocol::messages::{
-    log::{PayloadId, Settled},
-    sequencer::BorrowRoom,
+use ledgerline_protocol::{
+    BatchNumber,
+    messages::{
+        log::{PayloadId, Settled},
+        sequencer::BorrowRoom,
+    },
 };
 use ledgerline_rpc::{Peer, Replies};
 use ledgerline_runtime::{Signal, probe, provoke, race};
@@ -44,9 +47,10 @@ impl Room {
     }
 
     /// A log that has missed the batch would otherwise keep the payload until this proxy sent another.
-    pub fn on_settled(&self) {
+    /// It is in no batch above `last`.
+    pub fn on_settled(&self, last: BatchNumber) {
         if let Self::Borrowed { logs, settled, .. } = self {
-            Peer::notify(logs, settled);
+            Peer::notify(logs, &Settled { last, ..*settled });
         }
     }
 
@@ -106,7 +110,8 @@ impl Proxy {
                 return Err(Unordered::Never);
             }
             probe("proxy: borrowed room for a payload");
-            let (logs, settled) = (self.log_teams[team].to_vec(), Settled { generation, id });
+            let (logs, settled) =
+                (self.log_teams[team].to_vec(), Settled { generation, id, last: BatchNumber(0) });
             Ok(Room::Borrowed { loan, _turn: turn, logs, settled })
         };
         let failed = async {
@@ -122,7 +127,7 @@ impl Proxy {
     /// For a payload that will not be ordered, and of which no more is sent. The logs should drop what they
     /// have before another takes its place, and on a slow link the word takes a while to reach them.
     pub(super) async fn give_up_room(&self, room: Room) {
-        room.on_settled();
+        room.on_settled(BatchNumber(0));
         if let Room::Borrowed { logs, .. } = &room {
             let heard = join_all(logs.iter().map(Peer::ping));
             _ = self.host.runtime.timeout(self.host.timeouts(1.0), heard).await;

@@ -301,7 +301,7 @@ impl Follower {
             let team = sequencer.logs.team_of(batch_id.number);
             let own = sequencer.pending.update(|pending| pending.take(team));
             let mirrored = sequencer.stage(batch_id, batch.mutations, batch.commits);
-            sequencer.commit_batch(batch_id, Some(mirrored), own)
+            sequencer.commit_batch(sequencer.decide(batch_id, Some(mirrored), own))
         }));
         let end = self.last.get();
         sequencer.in_flight.update(|rounds| rounds.push_back(InFlight { end, answers: None }));

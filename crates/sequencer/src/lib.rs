@@ -5,7 +5,7 @@
 //! nor its conflict ranges come here, only a few bytes for each payload ([`pending`]). The [`referee`] settles what the
 //! resolvers have left to the order, and they learn the outcome from [`cuts`]. The first three logs of each team to
 //! sync are enough ([`round`]). So a slow proxy delays only its own clients, a slow resolver only those of its keys, and
-//! a slow log nobody.
+//! a slow log nobody. With many teams, a round goes only to the [`order_team`].
 //!
 //! The sequencer also lends the proxies room for large payloads ([`loans`]), and moves key ranges between
 //! [`resolvers`]. That of a standby [`follow`]s the primary.
@@ -13,13 +13,14 @@
 //! Invariants:
 //!
 //! - Batch numbers have no gaps, and versions rise with them. A transaction is in at most one batch.
-//! - The watermark is the last batch such that it and all before it are durable on three logs.
+//! - The watermark is the last batch such that it and all before it are durable on three logs, whole or in parts.
 //!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
 //!   take anything back.
 
 mod cuts;
 mod follow;
 mod loans;
+mod order_team;
 mod own_payloads;
 mod pending;
 mod referee;
@@ -43,7 +44,7 @@ use ledgerline_protocol::{
     Versionstamp,
     limits::{ROLES_MAX, UNCONFIRMED_BATCHES_MAX},
     messages::{
-        log::Advance,
+        log::{Advance, Marks},
         sequencer::{AdvanceVersion, FollowWatermark, GetWatermark, Order, Ordered, Part},
     },
     routing::Routing,
@@ -56,6 +57,7 @@ pub use self::referee::Referee;
 use self::{
     cuts::CutHistory,
     loans::Loans,
+    order_team::Unfiled,
     pending::{Pending, Request},
 };
 
@@ -70,10 +72,8 @@ const ROUNDS_IN_FLIGHT_MAX: usize = 32;
 const _: () = assert!((ROUNDS_IN_FLIGHT_MAX * ROLES_MAX) as u64 <= UNCONFIRMED_BATCHES_MAX);
 /// A batch takes no more payloads once it has the bytes of so many full ones.
 const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
-/// With so many teams, a message to every log costs more than storage gains by it. So while appends are
-/// less than this far apart, the watermark waits for the next ones.
-const TEAMS_TOO_MANY_TO_TELL: usize = 4;
-const APPENDS_FREQUENT: Duration = Duration::from_millis(20);
+/// While cuts are less than this far apart, the watermark goes to the order team with the next one.
+const CUTS_FREQUENT: Duration = Duration::from_millis(20);
 
 pub struct Sequencer {
     host: Rc<Host>,
@@ -95,10 +95,12 @@ pub struct Sequencer {
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<BatchId>,
+    filed: Signal<BatchId>,
+    unfiled: Signal<Unfiled>,
     /// The highest watermark that the logs have been sent.
     announced: Cell<BatchId>,
-    /// When a decision last went to the logs.
-    last_append: Cell<Instant>,
+    /// When a cut last went to the order team.
+    last_cut: Cell<Instant>,
     /// The least version to give out, in a new cluster or if an operator has asked for a leap.
     version_min: Cell<Version>,
     laggards: RefCell<Laggards>,
@@ -126,7 +128,7 @@ impl Sequencer {
         let peer = |process: &Process| host.rpc.peer(&process.address);
         let logs = generation.logs.clone();
         let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
-        let pending = Pending::new(logs.teams.len(), batch_bytes);
+        let pending = Pending::new(logs.batch_teams().len(), batch_bytes);
         let routing = Routing::first(revision, generation.resolvers.clone(), logs.opening.version);
         let version_min = match logs.opening {
             BatchId::ORIGIN => version_line::first_version(host.runtime.unix_time()),
@@ -146,8 +148,10 @@ impl Sequencer {
             loans: Loans::default(),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
+            filed: Signal::new(logs.opening),
+            unfiled: Signal::default(),
             announced: logs.opening.into(),
-            last_append: Cell::default(),
+            last_cut: Cell::default(),
             version_min: version_min.into(),
             laggards: Laggards::new(
                 logs.teams.iter().flatten().map(|log| &log.address),
@@ -163,6 +167,7 @@ impl Sequencer {
             Some(site) => tasks.spawn(this.clone().follow_primary(site)),
             None => tasks.spawn(this.clone().begin_rounds()),
         }
+        tasks.spawn(this.clone().file());
         tasks.spawn(this.clone().report_fault());
         this
     }
@@ -186,7 +191,15 @@ impl Sequencer {
     }
 
     pub fn on_get_watermark(&self, responder: Responder<GetWatermark>) {
-        responder.send(&self.announce_watermark());
+        if !self.logs.has_order_team {
+            return responder.send(&self.announce_watermark());
+        }
+        // Proxies may know of commits before the sequencer does.
+        let last = self.in_flight.read(|rounds| rounds.back().map(|round| round.end));
+        let (last, filed) = (last.unwrap_or(self.watermark()), self.filed.clone());
+        self.tasks.spawn(async move {
+            responder.send(&filed.wait_for(|it| Some(*it).filter(|it| *it >= last)).await)
+        });
     }
 
     pub fn on_follow(self: &Rc<Self>, feed: Feed<FollowWatermark>) {
@@ -207,14 +220,28 @@ impl Sequencer {
     /// Under load this waits until somebody is given it, and so shares a write with other messages.
     fn announce_watermark(&self) -> BatchId {
         let watermark = self.watermark.get();
-        let goes_with_appends = self.teams.len() >= TEAMS_TOO_MANY_TO_TELL
+        let goes_with_cut = self.logs.has_order_team
             && !self.in_flight.read(VecDeque::is_empty)
-            && self.host.runtime.now() - self.last_append.get() < APPENDS_FREQUENT;
-        if !goes_with_appends && self.announced.replace(watermark) < watermark {
-            let advance = Advance { generation: self.generation(), watermark };
-            Peer::notify(self.teams.iter().flatten(), &advance);
+            && self.host.runtime.now() - self.last_cut.get() < CUTS_FREQUENT;
+        if !goes_with_cut && self.announced.replace(watermark) < watermark {
+            let advance =
+                Advance { generation: self.generation(), marks: self.marks(), decision: None };
+            // An order team passes it on.
+            let teams = &self.teams[self.logs.order_team().unwrap_or(0)..];
+            Peer::notify(teams.iter().flatten(), &advance);
         }
         watermark
+    }
+
+    fn marks(&self) -> Marks {
+        Marks { watermark: self.watermark(), filed: self.filed.get() }
+    }
+
+    /// For a cut that leaves now.
+    fn marks_to_send(&self) -> Marks {
+        self.last_cut.set(self.host.runtime.now());
+        self.announced.set(self.watermark());
+        self.marks()
     }
 
     fn generation(&self) -> GenerationId {
@@ -244,15 +271,17 @@ impl Sequencer {
                 continue;
             }
             let load_percent = self.host.directives.read(|directives| directives.load_percent);
-            pacer.set_interval(rounds::of_sequencer(self.teams.len(), load_percent));
+            pacer.set_interval(self.round_interval(load_percent));
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };
             self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
+            self.await_room_to_file().await;
             let now = runtime.now();
             self.update_routing(clock.last.version);
             let previous = clock.last.version;
-            let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
+            let teams = self.logs.batch_teams().iter();
+            let batch_ids = teams.map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {
                 batch_ids
                     .map(|batch_id| match self.ends_gap(batch_id) {
@@ -267,6 +296,15 @@ impl Sequencer {
         }
     }
 
+    fn round_interval(&self, load_percent: u8) -> Duration {
+        let teams = self.logs.batch_teams().len();
+        let state = self.host.cluster_state().filter(|_| self.logs.has_order_team);
+        match state.as_ref().and_then(|state| state.generation.as_ref()) {
+            Some(it) => rounds::with_order_team(teams, it.proxies.len(), load_percent),
+            None => rounds::of_sequencer(teams, load_percent),
+        }
+    }
+
     /// Takes the watermark as far as it can go, now that the round which ends at `end` is durable.
     fn on_durable(&self, end: BatchId, answers: Vec<Answer>) {
         let committed = self.in_flight.update(|rounds| {
@@ -277,6 +315,9 @@ impl Sequencer {
         let Some(&InFlight { end: watermark, .. }) = committed.last() else { return };
         assert!(watermark > self.watermark.get(), "the watermark went back");
         self.watermark.set(watermark);
+        if !self.logs.has_order_team {
+            self.filed.set(watermark);
+        }
         if self.in_flight.read(VecDeque::is_empty) {
             self.announce_watermark();
         }

@@ -4,7 +4,7 @@ use ledgerline_client::RestoreNotice;
 use ledgerline_protocol::{
     BatchId, CommitId, Gap, Mutation, MutationKind, Mutations, Version,
     limits::COPIES,
-    messages::log::{Payload, PayloadId, Stage},
+    messages::log::{Label, Payload, PayloadId, Stage},
 };
 use ledgerline_rpc::Peer;
 
@@ -30,17 +30,19 @@ impl Sequencer {
         for (id, index) in commits {
             transactions[usize::from(index)].0 = Some(id);
         }
-        let stage = Stage {
+        let label = Label {
             generation: self.generation(),
             id: PayloadId { proxy: PROXY, sequence: batch_id.number.0 },
             settled_below: self.watermark().number.0,
-            payload: Payload { transactions, chunked_commit: None },
+            watermark: self.watermark(),
+            deadline: Some(batch_id.version),
         };
+        let stage = Stage { label, payload: Payload { transactions, chunked_commit: None } };
         let mut logs = Vec::from_iter(&self.teams[self.logs.team_of(batch_id.number)]);
         let behind = logs.iter().position(|log| log.unsent_bytes() > UNSENT_BYTES_MAX);
         behind.filter(|_| logs.len() > COPIES).map(|behind| logs.remove(behind));
         Peer::notify(logs, &stage);
-        (stage.id, count)
+        (label.id, count)
     }
 
     /// Such a batch gets no commit, since a feed may name the version before one in order to get it.

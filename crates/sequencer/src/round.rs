@@ -6,11 +6,12 @@
 
 use std::rc::Rc;
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::Either, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
     BatchId, Version, Versionstamp,
     limits::COPIES,
     messages::{
+        Call,
         log::{Append, Decision, LogError, PayloadId},
         sequencer::{Dropped, Order, Ordered},
     },
@@ -27,6 +28,13 @@ const WHOLE_TEAM_TIMEOUTS: f32 = 3.0;
 
 type Request = pending::Request<Responder<Order>>;
 
+pub(super) struct Decided {
+    pub decision: Decision,
+    pub answers: Vec<(Responder<Order>, Ordered)>,
+    pub bytes: usize,
+    pub has_own_payload: bool,
+}
+
 impl Sequencer {
     /// Decides the batches now. The future does the rest.
     pub(super) fn commit_round(
@@ -35,12 +43,17 @@ impl Sequencer {
         batches: Vec<(BatchId, Vec<Request>)>,
     ) -> impl Future<Output = ()> + use<> {
         let (end, _) = *batches.last().expect("a batch for each team");
-        let answers = batches.into_iter().map(|(batch_id, requests)| {
+        let batches = batches.into_iter().map(|(batch_id, requests)| {
             let notice =
                 self.stage_gap(std::mem::replace(&mut previous, batch_id.version), batch_id);
-            self.commit_batch(batch_id, notice, requests)
+            self.decide(batch_id, notice, requests)
         });
-        self.end_round(end, answers.collect())
+        match self.logs.order_team() {
+            Some(team) => Either::Left(self.commit_cut(team, batches.collect())),
+            None => Either::Right(
+                self.end_round(end, batches.map(|it| self.commit_batch(it)).collect()),
+            ),
+        }
     }
 
     pub(super) fn end_round<F: Future<Output = Vec<Answer>>>(
@@ -55,19 +68,33 @@ impl Sequencer {
 
     /// The future ends once the batch is durable, with the answers that are due when it is committed.
     /// Losers too are answered only then, so that their retry sees what beat them.
-    ///
-    /// The batch may begin with a payload of the sequencer's [own](super::own_payloads), of so many transactions, which are not checked.
     pub(super) fn commit_batch(
         self: &Rc<Self>,
+        Decided { decision, answers, .. }: Decided,
+    ) -> impl Future<Output = Vec<Answer>> + use<> {
+        let this = self.clone();
+        async move {
+            this.announce_watermark();
+            this.host.timed(&this.host.metrics.stages.append, this.append(decision)).await;
+            let durable_since = this.host.runtime.now();
+            let answer = |(reply, ordered)| Answer { reply, ordered, durable_since };
+            answers.into_iter().map(answer).collect()
+        }
+    }
+
+    /// The batch may begin with a payload of the sequencer's [own](super::own_payloads), of so many transactions, which are not checked.
+    pub(super) fn decide(
+        &self,
         batch_id: BatchId,
         own: Option<(PayloadId, u16)>,
         requests: Vec<Request>,
-    ) -> impl Future<Output = Vec<Answer>> + use<> {
+    ) -> Decided {
         let (version, now) = (batch_id.version, self.host.runtime.now());
         let mut decision =
             Decision { batch_id, payloads: Vec::from_iter(own), aborted: Vec::new() };
         let (mut first_index, mut answers) = (own.map_or(0, |(_, taken)| taken), Vec::new());
         let is_shared = requests.len() > 1;
+        let bytes = requests.iter().map(|request| request.order.bytes).sum();
         for (at, mut request) in requests.into_iter().enumerate() {
             let Order { part, conditions, is_chunked, deadline, .. } = &mut request.order;
             let is_late = deadline.is_some_and(|last| version > last)
@@ -96,13 +123,7 @@ impl Sequencer {
             first_index += part.transactions;
             self.next_cut.borrow_mut().push((first, request.order.part));
         }
-        let this = self.clone();
-        async move {
-            this.host.timed(&this.host.metrics.stages.append, this.append(decision)).await;
-            let durable_since = this.host.runtime.now();
-            let answer = |(reply, ordered)| Answer { reply, ordered, durable_since };
-            answers.into_iter().map(answer).collect()
-        }
+        Decided { decision, answers, bytes, has_own_payload: own.is_some() }
     }
 
     /// The next cut names its part all the same, so that the resolvers let go of that.
@@ -114,15 +135,22 @@ impl Sequencer {
     }
 
     /// Ends once three logs have the batch on disk.
-    async fn append(self: &Rc<Self>, decision: Decision) {
+    pub(super) async fn append(self: &Rc<Self>, decision: Decision) {
         let team = self.logs.team_of(decision.batch_id.number);
+        let append = Append { generation: self.generation(), marks: self.marks(), decision };
+        self.replicate(team, append).await
+    }
+
+    /// Ends once three of the `team` have made the request durable.
+    pub(super) async fn replicate<R: Call<Reply = Result<(), LogError>>>(
+        self: &Rc<Self>,
+        team: usize,
+        request: R,
+    ) {
         let (runtime, logs) = (&self.host.runtime, &self.teams[team]);
         let began = runtime.now();
-        self.last_append.set(began);
-        let watermark = self.announce_watermark();
-        let append = Append { generation: self.generation(), watermark, decision };
         let ask = |member: usize| {
-            let reply = logs[member].call(&append);
+            let reply = logs[member].call(&request);
             let this = self.clone();
             async move {
                 let log = &this.teams[team][member];

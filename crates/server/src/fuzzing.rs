@@ -2,7 +2,7 @@
 
 use ledgerline_coordinator::acceptor::Register;
 use ledgerline_host::twin_file;
-use ledgerline_log::{index::Index, segment};
+use ledgerline_log::{frame::Record, index::Index, segment};
 use ledgerline_protocol::{
     BatchId, MutationKind, Trust, Versionstamp, atomic, codec, messages::proxy::Commit, stored,
 };
@@ -40,9 +40,12 @@ pub fn log_segment(bytes: &[u8]) {
     _ = stored::decode::<Index>(bytes);
     let sealed = [&segment::header(bytes, 0)[..], bytes, bytes].concat();
     let found = [bytes, &sealed].into_iter().flat_map(|content| segment::frames(0, content, 0));
-    for frame in found.filter_map(|(frame, ..)| frame.ok()) {
-        frame.stripe.number_from(frame.watermark.number);
-        frame.batch.iter().flat_map(|batch| batch.mutations.iter()).for_each(drop);
+    for record in found.filter_map(|(record, ..)| record.ok()) {
+        let (stripe, watermark) = record.head();
+        stripe.number_from(watermark.number);
+        if let Record::Whole(frame) = record {
+            frame.batch.iter().flat_map(|batch| batch.mutations.iter()).for_each(drop);
+        }
     }
 }
 

@@ -143,7 +143,7 @@ impl Operator {
         let view = self.database.view().get().expect("it has reached the controller");
         let generation = view.cluster_state.generation.as_ref().expect("the cluster is founded");
         assert_eq!(
-            [generation.proxies.len(), generation.logs.teams.len()],
+            [generation.proxies.len(), generation.logs.batch_teams().len()],
             [proxies as usize, log_teams as usize]
         );
     }

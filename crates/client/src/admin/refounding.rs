@@ -541,7 +541,7 @@ impl Found {
         let founding = &mut plan.cluster_state.founding;
         (founding.forced_generation, founding.extra_leap) = (Some(last.ordinal()), 0);
         for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
-            if (0..logs.teams.len()).any(|team| self.logs_of(logs, team).next().is_none()) {
+            if (0..logs.batch_teams().len()).any(|team| self.logs_of(logs, team).next().is_none()) {
                 return Err(AdminError::Rejected(
                     "no log of one team was found, and without any the stores cannot be brought to \
                      one version: start one, or restore a backup into a new cluster"

@@ -324,6 +324,7 @@ impl World {
             first: BatchNumber(1),
             opening: BatchId::ORIGIN,
             teams: vec![[0, 1, 2].map(process).into()],
+            has_order_team: false,
         };
         let proxies = self.proxies.iter().copied().map(process).collect();
         let cluster_state = ClusterState {

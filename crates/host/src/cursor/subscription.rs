@@ -111,7 +111,7 @@ impl Subscription {
         ranges: RangeList,
     ) -> Self {
         let request = Subscribe { generation: logs.generation, team: 0, from, last, ranges };
-        let lanes = Vec::from_iter(logs.teams.iter().map(|members| {
+        let lanes = Vec::from_iter(logs.batch_teams().iter().map(|members| {
             let local = members.iter().position(|member| member.address == *host.address());
             let home = local.unwrap_or_else(|| host.runtime.random_below(members.len()));
             Lane { home, current: home, since: host.runtime.now(), ..Lane::default() }

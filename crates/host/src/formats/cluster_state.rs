@@ -115,6 +115,7 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
 pub struct AdditionsLayout {
     first: FirstAdditionsLayout,
     dismissed: Vec<ProcessLayout>,
+    has_order_team: bool,
 }
 
 /// Those of version 8.
@@ -128,7 +129,7 @@ pub struct FirstAdditionsLayout {
 
 impl From<FirstAdditionsLayout> for AdditionsLayout {
     fn from(first: FirstAdditionsLayout) -> Self {
-        Self { first, dismissed: Vec::new() }
+        Self { first, ..Self::default() }
     }
 }
 
@@ -141,7 +142,11 @@ impl From<&ClusterState> for AdditionsLayout {
             shared_zones: shared_zones.iter().map(names).collect(),
             recovered_at_micros: *recovered_at_micros,
         };
-        Self { first, dismissed: convert_all(generation.iter().flat_map(|it| &it.dismissed)) }
+        Self {
+            first,
+            dismissed: convert_all(generation.iter().flat_map(|it| &it.dismissed)),
+            has_order_team: generation.as_ref().is_some_and(|it| it.logs.has_order_team),
+        }
     }
 }
 
@@ -161,6 +166,7 @@ impl AdditionsLayout {
         }
         if let Some(generation) = &mut state.generation {
             generation.dismissed = convert_all(self.dismissed);
+            generation.logs.has_order_team = self.has_order_team;
         }
     }
 }
@@ -267,7 +273,9 @@ struct LogSetLayout {
 }
 
 impl From<&LogSet> for LogSetLayout {
-    fn from(&LogSet { generation, predecessor, first, opening, ref teams }: &LogSet) -> Self {
+    fn from(
+        &LogSet { generation, predecessor, first, opening, ref teams, has_order_team: _ }: &LogSet,
+    ) -> Self {
         Self {
             generation: generation.into(),
             predecessor: predecessor.map(Into::into),
@@ -291,6 +299,7 @@ impl LogSetLayout {
             first: BatchNumber(first),
             opening: opening.into(),
             teams: non_empty(teams.into_iter().map(team).collect::<Option<_>>()?)?,
+            has_order_team: false,
         })
     }
 }

@@ -12,7 +12,7 @@ use ledgerline_runtime::Instant;
 const INTERVAL_MIN: Duration = Duration::from_micros(500);
 /// Each proxy's round costs the one sequencer some messages.
 const FOR_EACH_FURTHER_PROXY: Duration = Duration::from_micros(125);
-/// Each team costs the sequencer eight messages in every round.
+/// Each team costs the sequencer eight messages in every round, or the order team as many.
 const FOR_EACH_FURTHER_TEAM: Duration = Duration::from_micros(250);
 /// Between these loads, an interval grows by its own length and by [`GROWTH`].
 const LOAD_PERCENT_LOW: u8 = 50;
@@ -29,6 +29,11 @@ pub fn of_proxy(proxies: usize, load_percent: u8) -> Duration {
 /// that has packets to spare, and they go at once.
 pub fn orders_wait(proxies: usize) -> bool {
     proxies > 4
+}
+
+/// An order log has a message for each proxy in every round.
+pub fn with_order_team(teams: usize, proxies: usize, load_percent: u8) -> Duration {
+    of_sequencer(teams, load_percent).max(of_proxy(proxies, load_percent))
 }
 
 pub fn of_sequencer(teams: usize, load_percent: u8) -> Duration {

@@ -78,8 +78,9 @@ impl Generations {
             if let Some(lone) = has_answered.filter(is_unbroken)
                 && self.has(Flaw::OneLogIsWitness)
             {
-                said.iter_mut()
-                    .for_each(|it| _ = it.get_or_insert(SealReply { tail: Vec::new(), ..lone }));
+                said.iter_mut().for_each(|it| {
+                    _ = it.get_or_insert(SealReply { tail: Vec::new(), ..lone.clone() })
+                });
             }
             said
         };

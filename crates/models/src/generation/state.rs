@@ -98,7 +98,12 @@ impl Statement {
     pub fn seal_reply(&self) -> SealReply {
         let tail = (self.watermark + 1..NUMBERS as u8).filter(|&n| self.held[n as usize].is_some());
         let tail = tail.map(batch_id).collect();
-        SealReply { memory: self.memory, watermark: batch_id(self.watermark), tail }
+        SealReply {
+            memory: self.memory,
+            watermark: batch_id(self.watermark),
+            tail,
+            decisions: Vec::new(),
+        }
     }
 }
 
@@ -133,6 +138,7 @@ impl State {
         let Attempt { depth, first, opening, .. } = self.attempts[generation as usize];
         let log = process(0, BootId(0));
         LogSet {
+            has_order_team: false,
             generation: self.id(generation),
             predecessor: depth.checked_sub(1).map(|depth| self.id(self.chosen[depth as usize])),
             first: batch_id(first).number,

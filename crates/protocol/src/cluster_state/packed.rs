@@ -36,7 +36,14 @@ pub fn serialize<S: Serializer>(sets: &[LogSet], to: S) -> Result<S::Ok, S::Erro
             processes.len() as u32 - 1
         })
     };
-    let pack = |&LogSet { generation, predecessor, first, opening, ref teams }: &LogSet| {
+    let pack = |&LogSet {
+                    generation,
+                    predecessor,
+                    first,
+                    opening,
+                    ref teams,
+                    has_order_team: _,
+                }: &LogSet| {
         let teams = teams.iter().map(|team| team.iter().map(&mut index_of).collect()).collect();
         PackedLogSet { generation, predecessor, first, opening, teams }
     };
@@ -55,7 +62,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<LogSet>, D:
         };
         let are_whole = LogSet::are_whole(&teams);
         let teams = are_whole.then(|| teams.iter().map(members).collect::<Option<_>>())??;
-        Some(LogSet { generation, predecessor, first, opening, teams })
+        Some(LogSet { generation, predecessor, first, opening, teams, has_order_team: false })
     };
     let sets = sets.into_iter().map(unpack).collect::<Option<_>>();
     sets.ok_or_else(|| D::Error::custom("a retired team of logs is malformed"))
@@ -76,6 +83,7 @@ mod tests {
             boot: BootId(node / 2),
         };
         let logs = |(ordinal, team): (u64, Vec<u64>)| LogSet {
+            has_order_team: false,
             generation: GenerationId { ordinal, attempt: 0 },
             predecessor: None,
             first: BatchNumber(ordinal),

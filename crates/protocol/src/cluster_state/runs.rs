@@ -128,7 +128,8 @@ mod tests {
             }
             let (first, opening, teams, proxies, resolvers) = Default::default();
             let predecessor = state.id().generation;
-            let logs = LogSet { generation, predecessor, first, opening, teams };
+            let logs =
+                LogSet { has_order_team: false, generation, predecessor, first, opening, teams };
             let (address, machine) = (Address::new("a:1"), Machine::new("a"));
             let sequencer = Process { address, machine, boot: BootId(1) };
             state.generation =

@@ -61,17 +61,31 @@ pub struct Stripe {
 }
 
 impl Stripe {
+    /// No batch has this number. It is the `first` of the order team's stripe, which has none.
+    const NO_BATCH: BatchNumber = BatchNumber(0);
+
     /// One for each team.
     pub fn all_of(logs: &LogSet) -> impl Iterator<Item = Self> {
-        let stride = (logs.teams.len() as u64).try_into().expect("at least one team");
-        let firsts = (0..logs.teams.len() as u64).map(|offset| logs.first.plus(offset));
+        let teams = logs.batch_teams().len() as u64;
+        let stride = teams.try_into().expect("at least one team");
+        let firsts = (0..teams).map(|offset| logs.first.plus(offset));
+        let firsts = firsts.chain(logs.order_team().map(|_| Self::NO_BATCH));
         firsts.map(move |first| Self { generation: logs.generation, first, stride })
+    }
+
+    pub fn has(&self, number: BatchNumber) -> bool {
+        !self.is_of_order_team() && self.number_from(number) == number
+    }
+
+    pub fn is_of_order_team(&self) -> bool {
+        self.first == Self::NO_BATCH
     }
 
     /// The index of the team that holds it. Whoever asks about a restarted log names the team that
     /// it means, because another team's disk may have come back at the same address.
     pub fn team(&self) -> usize {
-        (self.first.0 % self.stride) as usize
+        (if self.is_of_order_team() { self.stride.get() } else { self.first.0 % self.stride })
+            as usize
     }
 
     /// The stripe's first number at or above `number`.
@@ -86,6 +100,24 @@ impl Stripe {
 pub struct Open {
     pub boot: BootId,
     pub stripe: Stripe,
+    /// The generation has an order team, so the log syncs what it is sent before it says that it holds that.
+    pub spools: bool,
+}
+
+/// How far a generation has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// Every batch up to here is committed.
+    pub watermark: BatchId,
+    /// Every batch up to here is also *filed*: three logs of its team have it on disk, and need no order team to
+    /// read it. Without an order team, that is what commits it.
+    pub filed: BatchId,
+}
+
+impl Marks {
+    pub fn at(filed: BatchId) -> Self {
+        Self { watermark: filed, filed }
+    }
 }
 
 /// Names a payload within its generation.
@@ -125,52 +157,82 @@ pub enum StagedChunk {
     Delivery { first: BatchId },
 }
 
-/// Has a log keep a payload in memory until [`Append`]s have settled all its transactions.
+/// Has a log keep a payload until decisions have settled all its transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
-    pub generation: GenerationId,
-    pub id: PayloadId,
-    /// No commit waits any more for this proxy's payloads with lower sequence numbers.
-    pub settled_below: u64,
+    pub label: Label,
     pub payload: Payload,
 }
 
-/// Follows a [`Stage`] on its connection, and asks whether the log has that.
+/// What a log is told with a payload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub generation: GenerationId,
+    pub id: PayloadId,
+    /// None of this proxy's payloads with lower sequence numbers is in a batch above `watermark`, or will be.
+    pub settled_below: u64,
+    pub watermark: BatchId,
+    /// No batch of a later version has the payload.
+    pub deadline: Option<Version>,
+}
+
+/// Follows a [`Stage`] on its connection, and asks whether the log has that. With an order team, the log answers
+/// once it has synced it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmStaged {
     pub generation: GenerationId,
     pub id: PayloadId,
 }
 
-/// In place of a large [`Stage`]: the next bytes of its encoded [`Payload`].
+/// In place of a large [`Stage`]: the next bytes of its encoded [`Payload`]. The last is answered like [`ConfirmStaged`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePiece {
-    pub generation: GenerationId,
-    pub id: PayloadId,
-    pub settled_below: u64,
+    pub label: Label,
     pub offset: usize,
     pub is_last: bool,
     pub bytes: Bytes,
 }
 
-/// No commit waits any more for this payload, and no more of it will come.
+/// The payload is in no batch above `last`, and no more of it will come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settled {
     pub generation: GenerationId,
     pub id: PayloadId,
+    pub last: BatchNumber,
 }
 
 /// Has a log make a batch from staged payloads. Answered once the batch is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub generation: GenerationId,
-    /// Stored with the batch, so that a restarted log knows where its tail begins.
-    pub watermark: BatchId,
+    /// The filed mark is stored with the batch, so that a restarted log knows where its tail begins.
+    pub marks: Marks,
     pub decision: Decision,
 }
 
-/// All that the sequencer adds to payloads to make them a batch.
+/// Has an order log keep a *cut*: one round's decisions, by number. Answered once that is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepCut {
+    pub generation: GenerationId,
+    pub marks: Marks,
+    pub decisions: Vec<Decision>,
+}
+
+/// The batch up to which an order log has synced every cut that it does not know to be committed, now and as it
+/// advances. What three logs say so of is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowSynced {
+    pub generation: GenerationId,
+}
+
+/// The end of the last cut that an order log has synced or knows to be committed, unless it is sealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLastCut {
+    pub generation: GenerationId,
+}
+
+/// All that the sequencer adds to payloads to make them a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Decision {
     pub batch_id: BatchId,
     /// The batch's payloads, each with how many of its transactions this batch settles. All their transactions take
@@ -180,11 +242,13 @@ pub struct Decision {
     pub aborted: Vec<u16>,
 }
 
-/// The watermark has moved.
+/// The marks have moved. An order log passes that on, also with each cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Advance {
     pub generation: GenerationId,
-    pub watermark: BatchId,
+    pub marks: Marks,
+    /// The team's part of that cut. It comes ahead of its [`Append`], so that subscribers need not wait for that.
+    pub decision: Option<Decision>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,21 +274,29 @@ pub enum LogError {
 pub struct Seal {
     pub generation: GenerationId,
     pub team: usize,
+    /// From the order team's replies. The log makes a batch of each one whose payloads it has.
+    pub decisions: Vec<Decision>,
 }
 
 /// What a sealed log knows of its generation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SealReply {
     pub memory: Memory,
-    /// The highest watermark that the log has heard of.
+    /// The highest [filed mark](Marks) that the log has heard of.
     pub watermark: BatchId,
     /// The batches that the log holds above `watermark`.
     pub tail: Vec<BatchId>,
+    /// Likewise the decisions that an order log holds.
+    pub decisions: Vec<Decision>,
 }
 
 impl SealReply {
-    pub const BLANK: Self =
-        Self { memory: Memory::Blank, watermark: BatchId::ORIGIN, tail: Vec::new() };
+    pub const BLANK: Self = Self {
+        memory: Memory::Blank,
+        watermark: BatchId::ORIGIN,
+        tail: Vec::new(),
+        decisions: Vec::new(),
+    };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

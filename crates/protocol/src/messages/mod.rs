@@ -128,7 +128,7 @@ macro_rules! requests {
     };
 }
 
-// A node routes by these ranges: 30 to 36 to its proxy, 38 to 49 sequencer, 53 to 69 log, 70 to 99 storage.
+// A node routes by these ranges: 30 to 36 to its proxy, 38 to 49 sequencer, 53 to 69 and 150 to 159 log, 70 to 99 storage.
 // The RPC layer keeps 0 for itself.
 requests! {
     1  Client   Stream control::FollowView => crate::View;
@@ -202,6 +202,9 @@ requests! {
     67 Node     Call   log::FetchRun => Vec<log::Batch>;
     68 Node     Call   log::Fill => bool;
     69 Node     Call   log::Inherit => Result<(), log::LogError>;
+    150 Node    Call   log::KeepCut => Result<(), log::LogError>;
+    151 Node    Stream log::FollowSynced => crate::BatchId;
+    152 Node    Call   log::GetLastCut => Result<crate::BatchId, log::LogError>;
 
     70 Client   Call   storage::Get => Result<Option<crate::Value>, storage::ReadError>;
     71 Client   Call   storage::Scan => Result<storage::Rows, storage::ReadError>;

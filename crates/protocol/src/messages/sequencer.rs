@@ -9,13 +9,14 @@ use crate::{
 };
 
 /// Asks for some of a payload's transactions to be put in a batch: usually all, or else those that have all their
-/// verdicts so far. It is answered when the watermark has reached that batch.
+/// verdicts so far. It is answered when the watermark has reached that batch, or at once if there is an order team,
+/// from which the proxy learns that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub generation: GenerationId,
     pub part: Part,
     pub team: usize,
-    /// A bit for each member of the team that has the payload, or is expected to in a moment.
+    /// A bit for each member of the team that has the payload. Without an order team, one may only be expected to.
     pub holders: u8,
     pub bytes: usize,
     /// Others wait in line for one of the transactions.
@@ -136,6 +137,7 @@ pub struct BorrowRoom {
     pub bytes: usize,
 }
 
+/// A batch that is [filed](super::log::Marks), and no earlier than any commit of the generation that has been acknowledged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetWatermark {
     pub generation: GenerationId,

@@ -87,10 +87,9 @@ impl Workers {
         let mut nodes = Vec::from_iter(status.nodes.iter().filter(is_well));
         // Every commit waits for these roles, so they are spared unless the cluster is tiny.
         let is_spare = |node: &&NodeStatus| {
-            !node
-                .roles
-                .iter()
-                .any(|it| matches!(it, Role::Sequencer | Role::Proxy | Role::Resolver))
+            !node.roles.iter().any(|it| {
+                matches!(it, Role::Sequencer | Role::Order | Role::Proxy | Role::Resolver)
+            })
         };
         if nodes.iter().copied().filter(is_spare).count() >= COPIES {
             nodes.retain(is_spare);

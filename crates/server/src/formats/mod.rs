@@ -3,7 +3,7 @@
 //! | format | where | layout in |
 //! |---|---|---|
 //! | `identity`, `register`, `bookmark`, `overtaken` | [twin files](ledgerline_host::twin_file) | [`node`], `coordinator/src/formats.rs`, [`ledgerline_host::formats`] |
-//! | `log-frame`, `log-index` | [log segments](ledgerline_log::segment) | `log/src/formats.rs` |
+//! | `log-frame`, `log-spooled`, `log-index` | [log segments](ledgerline_log::segment) | `log/src/formats.rs` |
 //! | `manifest` | the engine's metadata | `storage/src/formats.rs` |
 //! | `store-header` | each store's header | `storage/src/formats.rs` |
 //! | `known-node` | system keys | `controller/src/formats.rs` |

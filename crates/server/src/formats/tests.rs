@@ -18,8 +18,8 @@ use ledgerline_coordinator::acceptor::Register;
 use ledgerline_distributor::plan::{Samples, Vacated};
 use ledgerline_host::{cursor::Leaps, twin_file};
 use ledgerline_log::{
-    frame::Frame,
-    index::{Index, Listing},
+    frame::{Frame, Item, Spooled},
+    index::{Extent, Index, Listing},
     segment,
     segment_name::SegmentName,
 };
@@ -33,7 +33,7 @@ use ledgerline_protocol::{
     locks::{RangeLock, RangeLocks},
     messages::{
         coordinator::{Proposal, Tenure},
-        log::{Batch, ChunkedCommit, Stripe},
+        log::{Batch, ChunkedCommit, Decision, Payload, PayloadId, StagedChunk, Stripe},
     },
     shard_map::{self, DistributorLock, Move, Replica, Shard},
     site::{Remote, SharedHistory, Site, SiteRole, Witness},
@@ -183,6 +183,7 @@ fn log_set(ordinal: u64) -> LogSet {
         first: BatchNumber(ordinal * 100),
         opening: batch_id(ordinal * 100 + 5),
         teams: vec![[1, 2, 3].map(process).into(), [4, 5, 6].map(process).into()],
+        has_order_team: false,
     }
 }
 
@@ -247,7 +248,7 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
             sequencer: process(9),
             proxies: vec![process(10)],
             resolvers: vec![ResolverPartition { begin: "k".into(), process: process(11) }],
-            logs: log_set(2),
+            logs: LogSet { has_order_team: true, ..log_set(2) },
             dismissed: vec![process(12)],
         }),
         runs: vec![Run { first_generation: generation_id(2), after: batch_id(35) }],
@@ -288,6 +289,7 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
     expected.configuration.locks.0.clear();
     expected.configuration.site = None;
     expected.generation.as_mut().unwrap().dismissed.clear();
+    expected.generation.as_mut().unwrap().logs.has_order_team = false;
     (expected.runs, expected.shared_zones, expected.recovered_at_micros) = Default::default();
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
 }
@@ -342,9 +344,32 @@ fn log_frame() {
 }
 
 #[test]
+fn log_spooled() {
+    let mutations = Mutations::from_iter([Mutation::new(MutationKind::Set, b"key", b"value")]);
+    let id = PayloadId { proxy: 5, sequence: 6 };
+    let payload = |chunked_commit| {
+        let commit = Some(CommitId { client: 21, attempt: 22 });
+        let transactions = vec![(commit, mutations.clone()), (None, Mutations::default())];
+        Item::Payload(id, Payload { transactions, chunked_commit })
+    };
+    let chunk = |first| Some(StagedChunk::Chunk { first, mutations: mutations.clone() });
+    let decision = Decision { batch_id: batch_id(10), payloads: vec![(id, 2)], aborted: vec![1] };
+    let items = [
+        payload(None),
+        payload(chunk(None)),
+        payload(chunk(Some(batch_id(4)))),
+        payload(Some(StagedChunk::Delivery { first: batch_id(4) })),
+        Item::Decision(decision.clone(), vec![(4096, 300)]),
+        Item::Cut(vec![decision]),
+    ];
+    check(&items.map(|item| Spooled { stripe: stripe(), watermark: batch_id(9), item }), &[]);
+}
+
+#[test]
 fn log_index() {
-    let batches = vec![(batch_id(10), 4096, 300)];
-    let listings = vec![Listing { stripe: stripe(), watermark: batch_id(9), batches }];
+    let batches = vec![(batch_id(10), Extent { offset: 4096, len: 300, referred: 700 })];
+    let listings =
+        vec![Listing { stripe: stripe(), watermark: batch_id(9), batches, has_spool: true }];
     check(&[Index { segment: SegmentName { sequence: 3, salt: 4, writer: None }, listings }], &[]);
 }
 

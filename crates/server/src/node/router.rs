@@ -62,7 +62,7 @@ impl Node {
                 self.storage.handle(incoming);
                 Some(())
             }
-            53..70 => {
+            53..70 | 150..160 => {
                 self.log.handle(incoming);
                 Some(())
             }

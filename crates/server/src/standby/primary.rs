@@ -219,7 +219,7 @@ async fn stop(host: &Host, logs: &LogSet, news: SiteChange) -> Infallible {
             host.runtime.sleep(host.timeouts(1.0)).await;
         }
         for (team, members) in logs.teams.iter().enumerate() {
-            let seal = Seal { generation: logs.generation, team };
+            let seal = Seal { generation: logs.generation, team, decisions: Vec::new() };
             members.iter().for_each(|log| drop(host.rpc.call(&log.address, &seal)));
         }
         host.runtime.sleep(host.timeouts(1.0)).await;

@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     limits::VERSIONS_PER_SECOND,
     messages::{
         control::{Complain, Configure},
-        log::{Append, Decision, FetchBatch, Inherit, Open, Stripe},
+        log::{Append, Decision, FetchBatch, Inherit, Marks, Open, Stripe},
     },
     status::NodeClass,
 };
@@ -314,7 +314,7 @@ fn the_leap_of_a_failed_attempt_is_not_taken_for_a_batch_of_the_tail() {
         let real = rpc.call(&holders[0], &wanted).await.unwrap().unwrap().batch_id;
         let open = async |generation| {
             let stripe = Stripe { generation, first: real.number, stride: NonZeroU64::MIN };
-            rpc.call(&address, &Open { boot, stripe }).await.unwrap().unwrap();
+            rpc.call(&address, &Open { boot, stripe, spools: false }).await.unwrap().unwrap();
         };
 
         let (generation, watermark) =
@@ -322,7 +322,8 @@ fn the_leap_of_a_failed_attempt_is_not_taken_for_a_batch_of_the_tail() {
         open(generation).await;
         let batch_id = BatchId { version: real.version.plus(1 << 48), ..real };
         let decision = Decision { batch_id, payloads: Vec::new(), aborted: Vec::new() };
-        rpc.call(&address, &Append { generation, watermark, decision }).await.unwrap().unwrap();
+        let marks = Marks::at(watermark);
+        rpc.call(&address, &Append { generation, marks, decision }).await.unwrap().unwrap();
 
         let generation = generation.retry();
         open(generation).await;

@@ -1,0 +1,53 @@
+# One small team for the order, and each payload written once
+
+**As it stands:** with three teams of logs or more, logs sync a payload when it comes, and the sequencer sends each round's decisions to four *order logs* alone. Proxies learn of commits, and get read versions, from those. Each team files its decisions later, as references to the payloads on its disk.
+
+## The problem
+
+After [checks on arrival](check-first.md), the sequencer's bytes no longer followed the load. But it still had a message for every log in every round, and answered every proxy twice. On 30 VMs it spent half its time on 20,000 packets a second.
+In [the skeleton](pipeline-experiments/README.md) at full size, that pattern gave it 33,000 to 46,000 packets a second, and a save 87 to 159 ms. With an order team those were 14,000, and 65 to 84 ms.
+
+## Where the order team is
+
+| option | why not |
+|---|---|
+| The first team of logs, with empty batches | No new state, but every storage server subscribes to it: about 13,000 more packets a second on each order log (counted), which has the most already |
+| A set of logs of its own in the cluster state | Relocation, lost machines, margins, exclusion and slow logs would each need to learn of it |
+| **The last of the generation's teams, with no stripe of batches** | Chosen. All of those treat it as a team. Only striping, subscriptions and searches leave it out, and it is dropped when the generation retires |
+
+A generation without one is the case in which filing is what commits: the same `Append`, at once, and both marks are equal. So a lone front keeps its single sync, and a standby, whose sequencer has the batches anyway, needs no second path.
+
+## Writing a payload once
+
+The plan synced a payload to a spool, and wrote it again in its batch. That doubles the logs' writes, of 12 kB for each save.
+
+| option | why not |
+|---|---|
+| A decision refers to payloads anywhere | A segment could be trimmed only with those after it. Its index would list payloads, and a restart would have to work out which are still wanted |
+| A batch's place is the stretch from its first payload to its decision | No new index. But at 100 MB/s that stretch is about 2 MB for a batch of 300 kB, so a reader that catches up reads several times too much |
+| **A decision refers only to its own segment, and a new segment takes along what is still undecided** | Chosen |
+
+One rule covers the first write and the later ones: each write takes whatever is needed and not in the segment yet. The order logs' cuts go by the same rule. A restart then finds everything in the last segment, or the last two after a torn write, and reads them only if a recovery asks.
+The price is what is in flight when a segment fills, which is written twice: about 2 MB of 32 at the peak (counted). A read from disk also checks the payloads of later batches that lie in its stretch.
+
+## How decisions reach their teams
+
+| option | why not |
+|---|---|
+| Proxies pass them to a home team with their payloads, as planned | No packet of its own, but progress would rest on idle and frozen proxies |
+| The sequencer sends them at once, unanswered | 32 packets a round and their acknowledgements, which is half of what the order team was to save it |
+| **Each order log passes them to one member of each team** | Chosen: eight packets a round each. It may be lost, since the sequencer's `Append` follows within 50 ms |
+
+The watermark travels with the payloads, which is a hop sooner than by the sequencer's next cut.
+
+## Smaller choices
+
+- **The sequencer answers an order at once,** with its place. The order logs then send proxies only a batch's id, the same for all, and errors still come by the request. Its reply takes the place of a bare acknowledgement.
+- **No further rows of batches** where payloads have different holders. The odd one waits a round. Rows would cost every storage server more empty batches, to spare a few percent of payloads 3 ms (estimated).
+- **A read version goes by each log's last cut,** and not by its last without a gap. Two logs may each have skipped another cut, and the median of the gapless marks then misses a commit that storage has seen.
+- **A log keeps a payload until the filed mark passes** the watermark at which its proxy called it settled. A proxy that has failed calls nothing settled. Each payload has a deadline of two windows, which its orders carry too, so a dead proxy's payloads are freed without a word.
+- **`GetWatermark` waits for filing.** So its callers, such as the search for a commit in doubt, need not know of the order team.
+
+## Limits
+
+A forced recovery that has lost the order team ends at what the other logs hold. `salvage` shows a dropped commit only if its decision had reached its team's disk.
