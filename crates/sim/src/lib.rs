@@ -50,8 +50,8 @@ pub mod world;
 pub use mistakes::Mistake;
 pub use performance::Experiment;
 pub use run::{
-    Report, run_contended_seed, run_seed, run_seed_with_mistake, run_wide_seed, scenario_of,
-    wide_scenario_of,
+    Report, run_contended_seed, run_ordered_seed, run_seed, run_seed_with_mistake, run_wide_seed,
+    scenario_of, wide_scenario_of,
 };
 pub use staged::{
     run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_throttling,

@@ -2,9 +2,10 @@ use std::{num::NonZero, ops::Range, process::ExitCode};
 
 use clap::{ArgGroup, Parser, ValueEnum};
 use ledgerline_sim::{
-    Experiment, Mistake, Report, Summary, print_traces, run_at_scale, run_contended_seed, run_seed,
-    run_seed_with_mistake, run_wide_seed, run_with_two_bad_machines_after_stalls,
-    run_with_two_bad_machines_widely, scenario_of, sweep, wide_scenario_of,
+    Experiment, Mistake, Report, Summary, print_traces, run_at_scale, run_contended_seed,
+    run_ordered_seed, run_seed, run_seed_with_mistake, run_wide_seed,
+    run_with_two_bad_machines_after_stalls, run_with_two_bad_machines_widely, scenario_of, sweep,
+    wide_scenario_of,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -34,6 +35,9 @@ struct Arguments {
     /// Has many clients fight over the keys of many proxies and resolvers, which stall.
     #[arg(long, conflicts_with_all = ["nodes", "wide", "progress", "mistake"])]
     contended: bool,
+    /// Has a busy cluster with an order team, whose power is often cut.
+    #[arg(long, conflicts_with_all = ["nodes", "wide", "progress", "mistake", "contended"])]
+    ordered: bool,
     /// Has the operator make this mistake in every seed, and not one of the seed's choice in some.
     #[arg(long, conflicts_with_all = ["nodes", "wide", "progress"])]
     mistake: Option<Mistake>,
@@ -62,6 +66,7 @@ fn main() -> ExitCode {
         wide,
         progress,
         contended,
+        ordered,
         mistake,
         jobs,
         failures,
@@ -69,6 +74,7 @@ fn main() -> ExitCode {
     } = Arguments::parse();
     let (run_seed, flags): (fn(u64) -> Report, _) = match (progress, wide) {
         _ if contended => (run_contended_seed, " --contended"),
+        _ if ordered => (run_ordered_seed, " --ordered"),
         (false, false) => (run_seed, ""),
         (false, true) => (run_wide_seed, " --wide"),
         (true, false) => (run_with_two_bad_machines_after_stalls, " --progress"),
@@ -84,7 +90,7 @@ fn main() -> ExitCode {
     };
     let passed = match (seed, seeds) {
         (Some(seed), _) => {
-            if trace.is_some() && nodes.is_none() && !progress && !contended {
+            if trace.is_some() && nodes.is_none() && !progress && !contended && !ordered {
                 println!("{:?}", if wide { wide_scenario_of(seed) } else { scenario_of(seed) });
             }
             trace.into_iter().for_each(print_traces);

@@ -71,6 +71,11 @@ pub fn run_wide_seed(seed: u64) -> Report {
     Report { hash: first.hash ^ second.hash, ..second }
 }
 
+/// A busy pipeline with an order team, where commits are durable in parts before they are filed.
+pub fn run_ordered_seed(seed: u64) -> Report {
+    run(seed, Scenario::draw_ordered(&SimRng::new(seed).fork()), story::tell)
+}
+
 /// A busy pipeline of many parts, where transactions race and payloads are ordered in parts.
 pub fn run_contended_seed(seed: u64) -> Report {
     run(seed, Scenario::draw_contended(&SimRng::new(seed).fork()), story::tell)

@@ -174,6 +174,22 @@ impl Scenario {
         this.paced_for(rng.magnitude(1000.0, 4000.0))
     }
 
+    /// For an ordered run: a busy cluster with an order team, under a storm of any kind.
+    pub fn draw_ordered(rng: &SimRng) -> Self {
+        let mut this = Self { lasting_fault: false, ..Self::draw(rng) };
+        (this.machines, this.seeds) =
+            (vec![vec![NodeClass::Any]; rng.pick(&[8, 9, 12, 13, 16])], 5);
+        this.settings.order_team_from = 1;
+        let storms =
+            [FaultMix::draw, FaultMix::draw_busy, FaultMix::draw_busy, FaultMix::draw_stalls];
+        this.fault_mix =
+            rng.pick(&[&storms[..], &[FaultMix::draw_power_cuts as _; 3]].concat())(rng);
+        let operations = |_| Workload::Operations(Mix::draw(rng));
+        this.clients.push((0..rng.within(2..=6)).map(operations).collect());
+        this.clients.push(vec![Workload::Stubborn, Workload::Increments { counters: 30 }]);
+        this.paced_for(rng.magnitude(500.0, 3000.0))
+    }
+
     /// One wide scenario in ten has a twin, whose storm is of read errors.
     pub fn draw_with_read_errors(rng: &SimRng) -> Option<Self> {
         let (mut this, transactions) = Self::draw_wide_unpaced(rng);
@@ -257,6 +273,7 @@ fn draw_settings(rng: &SimRng) -> Settings {
         window_versions,
         log_retention_versions: window_versions * rng.pick(&[1, 2, 6]),
         log_segment_bytes: rng.pick(&[4 << 10, 32 << 10, 256 << 10]),
+        order_team_from: rng.pick(&[1, 1, shipped.order_team_from]),
         batch_bytes: rng.pick(&[200, 10 << 10, shipped.batch_bytes]),
         disk_reserve_bytes: 1 << 20,
         failure_timeout: rng.pick(&[Duration::from_millis(100), shipped.failure_timeout]),

@@ -106,6 +106,20 @@ impl FaultMix {
         Self { duration, aims_at_control, has_many_roles: true, ..dense }
     }
 
+    /// Many roles, whose logs lose their memory while commits are under way, and some their disks.
+    pub fn draw_power_cuts(rng: &SimRng) -> Self {
+        let others = [Crash, PowerCut, OldDisk, EmptyDisk, BrokenLinks, SlowDisk, Stragglers];
+        let mut mix =
+            Vec::from_iter(rng.sample(others, rng.within(1..=4)).into_iter().map(|it| (it, 1)));
+        mix.push((Blackout, 3));
+        Self {
+            mix,
+            mean_gap: rng.millis(500.0, 2000.0),
+            duration_max: 300.0,
+            ..Self::draw_busy(rng)
+        }
+    }
+
     /// Many roles, which stall, lose each other and change in number. Most faults are too short for a recovery.
     pub fn draw_stalls(rng: &SimRng) -> Self {
         let stalls =

@@ -5,6 +5,7 @@ mod growing_front;
 mod large_commits;
 mod large_loads;
 mod many_resolvers;
+mod order_team;
 mod overload;
 mod recalled_loans;
 mod recent_ids;

@@ -18,13 +18,13 @@ use ledgerline_stories::{
 };
 
 /// Six machines that store, and so many for the pipeline.
-fn with_pipeline(machines: usize) -> Scenario {
+pub fn with_pipeline(machines: usize) -> Scenario {
     let mut scenario = Scenario::calm(6 + machines);
     scenario.machines[6..].fill(vec![NodeClass::Pipeline]);
     scenario
 }
 
-fn generation(story: &Story) -> Generation {
+pub fn generation(story: &Story) -> Generation {
     view(story).cluster_state.generation.clone().unwrap()
 }
 
@@ -78,7 +78,7 @@ fn a_recovery_moves_only_the_roles_that_have_failed_and_none_moves_back() {
 }
 
 /// Clients that each add one to a counter of their own, again and again.
-struct Counting {
+pub struct Counting {
     databases: Vec<Database>,
     counts: Vec<Cell<u64>>,
     /// The longest that each has waited for a commit.
@@ -90,7 +90,7 @@ impl Counting {
 
     /// Runs `incident` under this load, and checks that each commit was applied once. Returns the clients'
     /// longest waits, the shortest first.
-    async fn through(cluster: &Cluster, incident: impl Future<Output = ()>) -> Vec<Duration> {
+    pub async fn through(cluster: &Cluster, incident: impl Future<Output = ()>) -> Vec<Duration> {
         Self::by(cluster, || application(cluster), incident).await
     }
 

@@ -1,0 +1,183 @@
+//! With an order team, a commit waits for no batch to be filed, and is durable in parts until then.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_client::{Error, Transaction};
+use ledgerline_protocol::{Generation, Process};
+use ledgerline_sim::{
+    cluster::{Cluster, Machine},
+    faults::Misbehaviour,
+    scenario::Scenario,
+    story::Story,
+    world::Link,
+};
+use ledgerline_stories::{
+    SECOND, application,
+    foundings::{erase, put_in},
+    inspect::{links_between, machine_at},
+    play_in_parallel, stage, stage_on,
+};
+
+use super::roles_in_place::{Counting, generation, with_pipeline};
+
+const MILLI: Duration = Duration::from_millis(1);
+
+/// Room for a front of three, two teams and the order team, with spares.
+fn small() -> Scenario {
+    let mut scenario = with_pipeline(18);
+    scenario.settings.order_team_from = 2;
+    scenario.settings.log_segment_bytes = 64 << 10;
+    scenario
+}
+
+async fn with_order_team(cluster: &Cluster, story: &Story) -> Generation {
+    story.operator.reshape(2, 2).await;
+    cluster.sleep(3 * SECOND).await;
+    let generation = generation(story);
+    assert_eq!(generation.logs.order_team(), Some(2));
+    generation
+}
+
+fn machines<'a>(cluster: &Cluster, of: impl IntoIterator<Item = &'a Process>) -> Vec<Rc<Machine>> {
+    of.into_iter().map(|process| machine_at(cluster, &process.address)).collect()
+}
+
+/// Those by which the logs that hold batches get their decisions.
+fn links_for_decisions(cluster: &Cluster, generation: &Generation) -> Vec<Link> {
+    let logs = machines(cluster, generation.logs.batch_teams().iter().flatten());
+    let senders = generation.logs.teams[2].iter().chain([&generation.sequencer]);
+    let links = |sender: &Rc<Machine>| links_between(sender, logs.iter().map(|log| log.id));
+    machines(cluster, senders).iter().flat_map(links).collect()
+}
+
+#[test]
+fn a_large_cluster_has_an_order_team_by_default() {
+    stage(with_pipeline(32), async |cluster, story| {
+        cluster.sleep(5 * SECOND).await;
+        let generation = generation(story);
+        assert_eq!(
+            (generation.logs.batch_teams().len(), generation.logs.order_team()),
+            (3, Some(3))
+        );
+        let waits = Counting::through(cluster, cluster.sleep(SECOND)).await;
+        assert!(waits.last() < Some(&(25 * MILLI)), "{waits:?}");
+    });
+}
+
+#[test]
+fn no_commit_waits_for_its_batch_to_be_filed() {
+    stage(small(), async |cluster, story| {
+        let links = links_for_decisions(cluster, &with_order_team(cluster, story).await);
+        let slow = async {
+            cluster.network.slow_down(&links, 60 * MILLI);
+            cluster.sleep(SECOND / 2).await;
+            cluster.network.speed_up(&links, 60 * MILLI);
+        };
+        let waits = Counting::through(cluster, slow).await;
+        assert!(waits.last() < Some(&(25 * MILLI)), "{waits:?}");
+    });
+}
+
+#[test]
+fn no_commit_waits_for_one_frozen_log_of_any_team() {
+    for team in [0, 2] {
+        stage(small(), async move |cluster, story| {
+            let log = machines(cluster, &with_order_team(cluster, story).await.logs.teams[team])
+                .remove(0);
+            let frozen = Misbehaviour::Pause.during(cluster, &log, cluster.sleep(150 * MILLI));
+            let waits = Counting::through(cluster, frozen).await;
+            assert!(waits.last() < Some(&(25 * MILLI)), "{waits:?}");
+        });
+    }
+}
+
+/// The decisions reach no log but the order team's, and then all power fails. Two disks of one team come back old or empty.
+#[test]
+fn commits_that_no_team_has_filed_outlast_a_power_cut_and_two_bad_disks() {
+    play_in_parallel(0..18, |seed| {
+        let probes = stage_on(seed, small(), async move |cluster, story| {
+            let generation = with_order_team(cluster, story).await;
+            let links = links_for_decisions(cluster, &generation);
+            let bad = machines(cluster, &generation.logs.teams[seed as usize % 3]);
+            let bad = cluster.rng.sample(bad, 2);
+            let incident = async {
+                let images =
+                    Vec::from_iter(bad.iter().map(|it| it.nodes[0].drive.borrow().image()));
+                cluster.network.cut(&links);
+                cluster.sleep(150 * MILLI).await;
+                cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+                cluster.network.heal(&links);
+                match seed / 3 % 3 {
+                    0 => {}
+                    1 => bad.iter().zip(&images).for_each(|(it, image)| put_in(it, image)),
+                    _ => bad.iter().for_each(|machine| erase(machine)),
+                }
+                cluster.sleep(SECOND).await;
+                cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+                story.commit().await;
+            };
+            Counting::through(cluster, incident).await;
+        });
+        assert!(probes.contains_key("log: made a batch for a recovery"));
+        assert!(probes.contains_key("log: searched the disk for what it had spooled"));
+    });
+}
+
+#[test]
+fn a_log_writes_each_payload_once() {
+    let mut scenario = small();
+    scenario.settings.log_segment_bytes = 32 << 20;
+    stage(scenario, async |cluster, story| {
+        let generation = with_order_team(cluster, story).await;
+        let logs = machines(cluster, generation.logs.teams.iter().flatten());
+        let written = || {
+            logs.iter().map(|it| it.nodes[0].drive.borrow().written_bytes("log-")).sum::<usize>()
+        };
+        let (database, before) = (application(cluster), written());
+        for key in 0..100u8 {
+            let set = async |tx: Transaction| {
+                (0..4).for_each(|part| tx.set([key, part], vec![key | 1; 90_000]));
+                Ok::<_, Error>(())
+            };
+            database.run(set).await.unwrap();
+        }
+        cluster.sleep(SECOND / 4).await;
+        let copies = (written() - before) as f64 / (100.0 * 4.0 * 90_000.0);
+        assert!((4.0..4.6).contains(&copies), "{copies}");
+    });
+}
+
+#[test]
+fn a_log_dies_with_50_000_commits_in_flight() {
+    for team in [0, 2] {
+        stage(small(), async move |cluster, story| {
+            let log = machines(cluster, &with_order_team(cluster, story).await.logs.teams[team])
+                .remove(0);
+            let databases = Vec::from_iter((0..10).map(|_| application(cluster)));
+            let (sent, done) = (Cell::new(0), Cell::new(0));
+            let add = async |number: usize| {
+                let add = async |tx: Transaction| {
+                    tx.read_version().await?;
+                    tx.add([(number % 200) as u8], 1);
+                    sent.update(|sent| sent + 1);
+                    Ok::<_, Error>(())
+                };
+                databases[number % 10].run(add).await.unwrap();
+                done.update(|done| done + 1);
+            };
+            let kill = async {
+                while done.get() == 0 || sent.get() - done.get() < 50_000 {
+                    assert!(done.get() < 10_000, "never so many at once");
+                    cluster.sleep(MILLI / 10).await;
+                }
+                cluster.cut_power(&log);
+            };
+            futures::join!(join_all((0..60_000).map(add)), kill);
+            for key in 0..200u8 {
+                let stored = databases[0].run(async |tx: Transaction| tx.get([key]).await).await;
+                assert_eq!(stored.unwrap().unwrap(), 300u64.to_le_bytes()[..]);
+            }
+        });
+    }
+}
