@@ -1,6 +1,7 @@
 # The pace of moves, and large maps
 
 **As it stands:** each source limits what it sends: 40 MiB/s, plus twice what it is being written, and no limit while nobody reads from it.
+Copies that can wait [give way to applications](balancing-by-need.md#copies-give-way).
 A move is given up only when it has copied nothing for ten minutes. [Bulk loads](bulk-loads.md) have an entry of their own.
 
 ## Each source paces itself

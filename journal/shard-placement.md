@@ -1,7 +1,7 @@
 # Where shards go
 
-**As it stands:** a shard is at most a sixteenth of a server's fair share of bytes, and an eighth of its share of traffic. A balancing move must lower one sum of squares. Teams form as they are needed,
-about 12 to a server (`distributor/plan`). [Zones](zones.md), [bulk loads](bulk-loads.md) and [the pace of moves](shard-moves.md) came later.
+**As it stands:** a shard is at most a sixteenth of a server's fair share of bytes. A balancing move must lower one sum of squares. Teams form as they are needed,
+about 12 to a server (`distributor/plan`). [Balancing by need](balancing-by-need.md), [zones](zones.md), [bulk loads](bulk-loads.md) and [the pace of moves](shard-moves.md) came later.
 
 ## The problem
 
@@ -61,6 +61,4 @@ counts as a missing copy until storage has written out its window, which takes 5
 
 ## Not done
 
-- Servers are taken to be alike. One with a small disk gets no more shards once it is nearly full, but
-  is emptied only when it has failed.
 - A node's pipeline roles do not lighten its share.

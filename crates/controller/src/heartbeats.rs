@@ -154,6 +154,7 @@ impl Controller {
             payload_room_bytes: assessment.payload_room_bytes,
             load_percent: assessment.load_percent,
             stream_interval: assessment.stream_interval,
+            can_copies_wait: self.distribution.borrow().iter().any(|it| it.can_copies_wait),
         }
     }
 

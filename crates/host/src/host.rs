@@ -60,6 +60,8 @@ pub struct Host {
     pub lost: Signal<Lost>,
     pub halt: Halt,
     pub stalls: Cell<Stalls>,
+    /// How busy the event loop has lately been, from 0 to 1.
+    pub busy: Cell<f32>,
     /// The longest of the last few seconds.
     pub present_stall: Cell<Duration>,
     /// When the last stall ended that could make a peer seem late.

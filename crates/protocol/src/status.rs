@@ -346,6 +346,9 @@ pub struct Distribution {
     pub moved_bytes_per_second: u64,
     /// How far moves are behind a load that is filling the cluster. Transactions are slowed for it.
     pub spreading_backlog: Duration,
+    /// No copy is missing, no disk is full, and no load is filling the cluster. So copying gives way
+    /// to applications.
+    pub can_copies_wait: bool,
     /// The fewest live copies that any shard has.
     pub copies_min: u32,
     /// The shards of which no running owner or destination has a whole copy, not even on a disk that

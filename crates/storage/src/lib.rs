@@ -17,6 +17,7 @@ mod assignment;
 mod cache_size;
 mod catch_up;
 mod copy;
+mod copy_pace;
 mod follow;
 mod formats;
 mod gate;
@@ -74,7 +75,6 @@ use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, provoke, race};
 
 use self::assignment::Assignment;
-use self::copy::CopyLimiter;
 pub use self::header::{StoreHeader, Stranger};
 use self::persist::DISK_RETRY_AFTER;
 use self::quarantine::Quarantine;
@@ -83,6 +83,7 @@ use self::saved_snapshots::SavedSnapshots;
 use self::server::Server;
 use self::set_aside::SetAside;
 use self::shared::Ending;
+use self::shared::Shared;
 use self::size_sample::SizeSample;
 use self::snapshot_requests::SnapshotRequests;
 use self::store::Manifest;
@@ -97,7 +98,6 @@ pub struct Storage {
     /// That of the live store.
     engine: Rc<dyn Engine>,
     assignment: Signal<Option<Assignment>>,
-    copy_limiter: CopyLimiter,
     state: RefCell<State>,
     quarantine: Quarantine,
     set_aside: Rc<SetAside>,
@@ -148,7 +148,6 @@ impl Storage {
             stores,
             engine,
             assignment,
-            copy_limiter: CopyLimiter::default(),
             state: RefCell::new(State::Opening(None)),
             quarantine,
             set_aside,
@@ -326,7 +325,11 @@ impl Storage {
         // On a narrow link, full chunks would wait behind each other until they timed out.
         fetch.bytes_max = reply.credit_bytes().min(fetch.bytes_max.into()) as u32;
         let wait = match self.server() {
-            Ok(server) => self.copy_limiter.admit(&server.shared, &mut fetch),
+            Ok(server) => {
+                let Shared { copy_pace, traffic, store, .. } = &*server.shared;
+                let rates = traffic.borrow_mut().totals();
+                copy_pace.admit(&self.host, &rates, &store.borrow().sizes, &mut fetch)
+            }
             Err(_) => Some(Duration::ZERO),
         };
         let Some(wait) = wait.filter(|_| !provoke("storage: refused a copy")) else {

@@ -4,7 +4,7 @@ use ledgerline_protocol::messages::storage::{Cut, Measure, Measurement};
 use ledgerline_protocol::{Key, KeyRange};
 
 use super::store::Store;
-use super::traffic::Traffic;
+use super::traffic::{Counts, Traffic};
 use super::window::LATEST;
 
 const CUTS_MAX: u64 = 10_000;
@@ -14,7 +14,8 @@ pub fn measure(store: &Store, traffic: &mut Traffic, request: &Measure) -> Vec<M
     let (by_time, traffic) = (&*traffic, traffic.by_key());
     let measure = |range: &KeyRange| {
         let bytes = store.sizes.weights(range).map(|(_, bytes)| bytes).sum();
-        let (reads_per_second, written_bytes_per_second) = traffic.rates(range);
+        let Counts { read_work, write_work, written_bytes: written_bytes_per_second, .. } =
+            traffic.rates(range);
         let cuts = match request.cut {
             Some(Cut::EveryBytes(piece)) => {
                 cuts(store.sizes.weights(range), u64::div_ceil(bytes, piece.max(1)))
@@ -25,7 +26,7 @@ pub fn measure(store: &Store, traffic: &mut Traffic, request: &Measure) -> Vec<M
         let is_by_bytes = matches!(request.cut, Some(Cut::EveryBytes(_)));
         let reach = is_by_bytes.then(|| by_time.ordered_writes_reach(range)).flatten();
         let growing_end = reach.map(|reach| room_ahead(store, reach, &range.end));
-        Measurement { bytes, reads_per_second, written_bytes_per_second, cuts, growing_end }
+        Measurement { bytes, read_work, write_work, written_bytes_per_second, cuts, growing_end }
     };
     request.ranges.iter().map(measure).collect()
 }

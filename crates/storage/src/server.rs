@@ -134,8 +134,7 @@ impl Server {
 
     pub fn report(&self) -> StorageReport {
         let store = self.shared.store.borrow();
-        let (reads_per_second, written_bytes_per_second) =
-            self.shared.traffic.borrow_mut().totals();
+        let rates = self.shared.traffic.borrow_mut().totals();
         let (read_age_min, is_refusing_reads) = self.reads.pressure();
         StorageReport {
             read_age_min,
@@ -153,8 +152,8 @@ impl Server {
             debt_bytes: self.shared.engine.debt_bytes(),
             // Small rows need their room twice, once the engine comes to compact them.
             unwritten_bytes: 2 * store.window.bytes() as u64,
-            reads_per_second,
-            written_bytes_per_second,
+            reads_per_second: rates.reads,
+            written_bytes_per_second: rates.written_bytes,
             ..StorageReport::default()
         }
     }

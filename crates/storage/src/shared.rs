@@ -14,6 +14,7 @@ use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::{ClusterState, KeyRange, Relation, Version, lineage::BranchPoint};
 use ledgerline_runtime::{Instant, Signal};
 
+use super::copy_pace::CopyPace;
 use super::gate::Permit;
 use super::saved_snapshots::SavedSnapshots;
 use super::store::Store;
@@ -64,6 +65,7 @@ pub struct Shared {
     /// Since when a large entry has been arriving, if one is.
     pub large_entry_since: Signal<Option<Instant>>,
     pub traffic: RefCell<Traffic>,
+    pub copy_pace: CopyPace,
     /// The engine is corrupt, or is being reopened and may hold less than the store believes.
     pub is_suspect: Cell<bool>,
     /// A key that is about to be given up if another replica has it. It is not answered meanwhile.
@@ -139,6 +141,7 @@ impl Shared {
             saved_snapshots: OnceCell::new(),
             changed: Signal::default(),
             large_entry_since: Signal::default(),
+            copy_pace: CopyPace::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             is_suspect: Cell::new(false),
             doubted_key: RefCell::default(),

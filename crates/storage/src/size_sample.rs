@@ -112,6 +112,19 @@ impl SizeSample {
         rows.map(|(key, size)| (&key[..], self.unit_at(key).max(*size)))
     }
 
+    /// About how many rows and bytes there are in the first `bytes_max` of `range`.
+    pub fn extent(&self, range: &KeyRange, bytes_max: u64) -> (u64, u64) {
+        let (mut rows, mut bytes) = (0, 0);
+        for (key, &size) in self.range(&range.begin..&range.end) {
+            let weight = self.unit_at(key).max(size).min(bytes_max - bytes);
+            (rows, bytes) = (rows + weight.div_ceil(size.max(1)), bytes + weight);
+            if bytes == bytes_max {
+                break;
+            }
+        }
+        (rows, bytes)
+    }
+
     pub fn on_put(&mut self, key: &[u8], value_bytes: Option<usize>, write: Writer) {
         let (unit, hash) = (self.unit_at(key), codec::checksum(key));
         let size = value_bytes.map_or(0, |bytes| (key.len() + bytes) as u64);

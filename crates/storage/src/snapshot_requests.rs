@@ -23,7 +23,7 @@ use ledgerline_rpc::{Incoming, Quota, Responder};
 use ledgerline_runtime::{Tasks, probe};
 use tokio::sync::Semaphore;
 
-use super::copy::IDLE_READS_PER_SECOND;
+use super::copy_pace::IDLE_READS_PER_SECOND;
 use super::reads::packed;
 use super::saved_snapshots::{SavedSnapshots, ranges_at};
 use super::shared::Shared;
@@ -209,7 +209,7 @@ impl SnapshotRequests {
             return responder.send(&Err(ReadError::Behind(version)));
         }
         let is_busy =
-            live.is_some_and(|it| it.traffic.borrow_mut().totals().0 >= IDLE_READS_PER_SECOND);
+            live.is_some_and(|it| it.traffic.borrow_mut().totals().reads >= IDLE_READS_PER_SECOND);
         let room = self.host.settings.memory(Share::ColdReads) / ANSWERS_IN_MEMORY;
         let bytes = if is_busy { 0 } else { room }.clamp(BUSY_READ_BYTES_MAX, READ_LIMIT.bytes);
         let limit = Limit {

@@ -1,14 +1,19 @@
-//! Evens out bytes and traffic between servers.
+//! Moves shards to bring each server's bytes near its [target](super::targets), and to take work off
+//! servers that are short of time.
 //!
-//! Each server's *weight* is its bytes and its traffic, as parts of a fair share. A move is made
-//! only if it lowers the sum of all squared weights by more than a margin. So balancing ends,
-//! bytes and traffic cannot undo each other, and noise in the measurements moves nothing.
+//! Each server has a *cost*: the square of its bytes, plus the square of the work that it has beyond a
+//! little more than its part of all work. A move is made only if it lowers the sum of all costs by
+//! more than a margin. So balancing ends, and bytes and work cannot undo each other.
 //! Loads count where shards are going, so moves under way are not made twice.
+//!
+//! Work can always speak against a move. It speaks for one only if a server that the shard leaves is
+//! short of time, and the shard's work has lasted longer than the move will take. Work is counted and
+//! not timed, so a machine that is merely slow for a while sheds nothing.
 //!
 //! Loads that change faster than shards move would still be chased for ever. So balancing and merging
 //! rest once they have made, without a break, as many moves as would place every copy anew.
 
-use std::{collections::BTreeMap, ops::Bound, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Bound, time::Duration};
 
 use ledgerline_protocol::{Key, NodeId, limits::COPIES, shard_map::Replica};
 use ledgerline_runtime::{Instant, probe};
@@ -19,13 +24,21 @@ use super::{
     moves::Urgency,
 };
 
-/// Balancing starts when a server is this far from the mean, and goes on while moves pay.
-const TOLERANCE: Weight = Weight { bytes: 0.10, traffic: 0.20 };
+/// Balancing starts when a server's bytes are this far from its target, and goes on while moves pay.
+const BYTES_TOLERANCE: f64 = 0.10;
+/// Work costs nothing up to this multiple of a server's target.
+const WORK_FREE: f64 = 1.1;
 /// How much heavier than its new server a shard's old one must still be after the move.
-const MARGIN: Weight = Weight { bytes: 0.02, traffic: 0.08 };
-/// However idle a server is, it is not filled beyond this multiple of a fair share of bytes.
+const MARGIN: Weight = Weight { bytes: 0.02, work: 0.08 };
+/// Work upsets the bytes by at most this part of a target, for shards as busy as the average. So a key
+/// that is too hot for any server does not drive all others away.
+const WORK_PRICE_MAX: f64 = 0.25;
+/// However idle a server is, it is not filled beyond this multiple of its target.
 const BYTES_MAX: f64 = 1.15;
-/// A server with this many fair shares sheds whole shards, since one copy at a time would take
+/// A move takes this long, and its copy, which gives way, about this part of the rate for copies.
+const MOVE_TIME_MIN: Duration = Duration::from_secs(5);
+const COPY_RATE_DIVISOR: u64 = 4;
+/// A server with this many times its target sheds whole shards, since one copy at a time would take
 /// three rounds. Below it, moves of one copy are cheaper, and bring the server new partners.
 const OVERLOADED: f64 = 2.5;
 
@@ -52,10 +65,22 @@ pub struct Balancer {
     cursors: BTreeMap<NodeId, Key>,
 }
 
+/// In fair shares.
 #[derive(Clone, Copy)]
 struct Weight {
     bytes: f64,
-    traffic: f64,
+    work: f64,
+}
+
+/// How a server stands.
+struct Standing {
+    /// In fair shares.
+    target: f64,
+    /// Its bytes, over its target.
+    fullness: f64,
+    /// Its work beyond what is free, in fair shares. Negative if it has room for more.
+    excess: f64,
+    is_short: bool,
 }
 
 struct Scales {
@@ -92,41 +117,58 @@ impl Planner {
         let eligible = self.roster.servers().filter(|it| it.is_healthy() && it.takes_a_share());
         let mut servers: Vec<Replica> = eligible.map(|server| server.replica.clone()).collect();
         let (mut moves, mut failures) = (0, 0);
-        if self.balancer.is_active || self.is_lopsided(&servers, &scales) {
-            while moves < MOVES_PER_TURN && failures < FAILURES_PER_TURN.min(servers.len()) {
-                servers.sort_by_cached_key(|server| scales.rank(self.map.load_of(server.node)));
-                let giver = servers[servers.len() - 1 - failures].node;
-                if self.offload(giver, &servers, &scales) { moves += 1 } else { failures += 1 }
-            }
+        let evens_bytes = self.balancer.is_active || self.is_lopsided(&servers, &scales);
+        while moves < MOVES_PER_TURN && failures < FAILURES_PER_TURN {
+            let standing = |server: &Replica| self.standing(server.node, &scales);
+            servers.sort_by_cached_key(|server| Reverse(standing(server).weight().to_bits()));
+            let mut givers = servers.iter().filter(|it| evens_bytes || standing(it).need() > 0.0);
+            let Some(giver) = givers.nth(failures) else { break };
+            if self.offload(giver.node, &servers, &scales) { moves += 1 } else { failures += 1 }
         }
         // Keep balancing if only the limits on moves may have stopped this turn.
         self.balancer.is_active =
-            moves > 0 || self.balancer.is_active && !self.map.moving().is_empty();
-        if !self.balancer.is_active {
+            evens_bytes && moves > 0 || self.balancer.is_active && !self.map.moving().is_empty();
+        if !self.balancer.is_active && moves == 0 {
             self.balancer.paused_until = self.now + PAUSE;
             self.balancer.cursors.retain(|node, _| self.map.shares().contains_key(node));
         }
     }
 
-    fn is_lopsided(&self, servers: &[Replica], scales: &Scales) -> bool {
-        let loads = || servers.iter().map(|server| self.map.load_of(server.node));
-        let mean = scales.weigh(loads().sum::<Load>().divided(servers.len().max(1) as u64));
-        loads().map(|load| scales.weigh(load)).any(|weight| {
-            (weight.bytes - mean.bytes).abs() > TOLERANCE.bytes + scales.slack
-                || (weight.traffic - mean.traffic).abs() > TOLERANCE.traffic
-        })
+    fn standing(&self, node: NodeId, scales: &Scales) -> Standing {
+        let (target, weight) = (self.targets.of(node), scales.weigh(self.map.load_of(node)));
+        Standing {
+            target,
+            fullness: weight.bytes / target,
+            excess: weight.work - WORK_FREE * target,
+            is_short: self.roster.server(node).is_short_of_time(),
+        }
     }
 
-    /// Makes the best move to be found for some of a server's shards. `servers` go from light to
-    /// heavy.
+    fn is_lopsided(&self, servers: &[Replica], scales: &Scales) -> bool {
+        let all = Vec::from_iter(servers.iter().map(|server| self.standing(server.node, scales)));
+        let mean = all.iter().map(|it| it.fullness * it.target).sum::<f64>()
+            / all.iter().map(|it| it.target).sum::<f64>();
+        all.iter().any(|it| (it.fullness - mean).abs() > BYTES_TOLERANCE + scales.slack)
+    }
+
+    /// Makes the best move to be found for some of a server's shards.
     fn offload(&mut self, giver: NodeId, servers: &[Replica], scales: &Scales) -> bool {
+        let standing = self.standing(giver, scales);
         let has_room = |server: &&Replica| self.has_room(server.node, 0, Urgency::Routine);
-        let receivers: Vec<&Replica> = servers.iter().filter(has_room).collect();
+        let mut receivers: Vec<&Replica> = servers.iter().filter(has_room).collect();
+        receivers.sort_by_cached_key(|receiver| {
+            let Standing { target, fullness, excess, .. } = self.standing(receiver.node, scales);
+            let work = if standing.need() > 0.0 { excess + WORK_FREE * target } else { excess };
+            (fullness + work.max(0.0)).to_bits()
+        });
         let receivers = &receivers[..receivers.len().min(RECEIVERS_TRIED)];
-        let weight = scales.weigh(self.map.load_of(giver));
-        let is_swamped = weight.bytes.max(weight.traffic) > OVERLOADED;
+        let is_swamped = standing.weight() > OVERLOADED;
+        let mut shards = self.next_shards(giver);
+        if standing.need() > 0.0 {
+            shards.extend(self.busiest_shards(giver));
+        }
         let mut best: Option<(f64, Key, Vec<Replica>)> = None;
-        for begin in self.next_shards(giver) {
+        for begin in shards {
             let entry = self.map.entry(&begin);
             if !self.is_movable(entry) {
                 continue;
@@ -150,6 +192,14 @@ impl Planner {
         let around = after.chain(share.shards.range::<Key, _>(..=&*cursor));
         let shards: Vec<Key> = around.take(SHARDS_TRIED).cloned().collect();
         *cursor = shards.last().cloned().unwrap_or_default();
+        shards
+    }
+
+    fn busiest_shards(&self, node: NodeId) -> Vec<Key> {
+        let own = self.map.shares()[&node].shards.intersection(self.surveyor.watched());
+        let mut shards = Vec::from_iter(own.cloned());
+        shards.sort_by_cached_key(|begin| Reverse(self.map.entry(begin).load.work));
+        shards.truncate(SHARDS_TRIED);
         shards
     }
 
@@ -194,24 +244,36 @@ impl Planner {
         teams
     }
 
-    /// What a move gains: half the fall in the sum of squared weights, less the margin for each
-    /// copy made.
+    /// What a move gains: half the fall in the sum of costs, less the margin for each copy made.
     fn gain(&self, entry: &Entry, team: &[Replica], scales: &Scales) -> f64 {
         let (owners, shard) = (&entry.shard.owners, scales.weigh(entry.load));
-        let weight = |replica: &Replica| scales.weigh(self.map.load_of(replica.node));
-        let mut gain = 0.0;
+        let cost = |excess: f64| excess.max(0.0).powi(2) / 2.0;
+        let (mut for_bytes, mut for_work, mut worth) = (0.0, 0.0, 0.0);
         for leaving in owners.iter().filter(|owner| !includes(team, owner.node)) {
-            gain += shard.times(weight(leaving));
+            let it = self.standing(leaving.node, scales);
+            for_bytes += shard.bytes * (it.fullness - shard.bytes / it.target / 2.0);
+            for_work += (cost(it.excess) - cost(it.excess - shard.work) - shard.work * MARGIN.work)
+                .max(0.0);
+            if it.is_short && self.has_work_lasted(entry) {
+                worth += shard.work * WORK_PRICE_MAX;
+            }
         }
         for newcomer in team.iter().filter(|member| !includes(owners, member.node)) {
-            if weight(newcomer).bytes + shard.bytes > BYTES_MAX && shard.bytes > shard.traffic / 8.0
-            {
+            let it = self.standing(newcomer.node, scales);
+            let added = shard.bytes / it.target;
+            if it.fullness + added > BYTES_MAX && shard.bytes > shard.work / 8.0 {
                 return 0.0;
             }
-            gain -= shard.times(weight(newcomer)) + shard.times(shard) + shard.times(MARGIN);
-            gain -= shard.bytes * scales.slack;
+            for_bytes -= shard.bytes * (it.fullness + added / 2.0 + MARGIN.bytes + scales.slack);
+            for_work -= cost(it.excess + shard.work) - cost(it.excess);
         }
-        gain
+        for_bytes + f64::min(for_work, worth)
+    }
+
+    fn has_work_lasted(&self, entry: &Entry) -> bool {
+        let rate = (self.settings.copy_bytes_per_second / COPY_RATE_DIVISOR).max(1);
+        let copying = Duration::from_secs_f64(entry.load.bytes as f64 / rate as f64);
+        entry.measured && self.now - entry.steady_since > MOVE_TIME_MIN + copying
     }
 
     /// A bonus for teams whose members share no team yet. Without it, balancing puts the three
@@ -262,20 +324,19 @@ impl Scales {
     fn weigh(&self, load: Load) -> Weight {
         Weight {
             bytes: load.bytes as f64 / self.fair.bytes as f64,
-            traffic: load.traffic as f64 / self.fair.traffic as f64,
+            work: load.work as f64 / self.fair.work as f64,
         }
-    }
-
-    /// A sort key that orders servers from light to heavy.
-    fn rank(&self, load: Load) -> u64 {
-        let weight = self.weigh(load);
-        // The bits of floats that are not negative sort as the floats do.
-        weight.times(weight).to_bits()
     }
 }
 
-impl Weight {
-    fn times(self, other: Self) -> f64 {
-        self.bytes * other.bytes + self.traffic * other.traffic
+impl Standing {
+    /// The work that the server has reason to shed.
+    fn need(&self) -> f64 {
+        if self.is_short { (self.excess - MARGIN.work).max(0.0) } else { 0.0 }
+    }
+
+    /// Never negative, so its bits sort as it does.
+    fn weight(&self) -> f64 {
+        self.fullness + self.need()
     }
 }

@@ -16,6 +16,8 @@ use super::Planner;
 
 /// Data counts as new for about this long.
 const NEW_FOR: Duration = Duration::from_secs(10);
+/// While all data is this many times its recent mean, a move soon has much more to copy.
+const FAST_GROWTH: f64 = 1.1;
 
 #[derive(Default)]
 pub struct Filling {
@@ -32,11 +34,18 @@ impl Planner {
         self.filling.old_bytes = Some((bytes.min(old + (bytes - old) * aged), self.now));
     }
 
+    fn has_grown_by(&self, factor: f64) -> bool {
+        self.filling.old_bytes.is_some_and(|(old, _)| self.map.total().bytes as f64 >= factor * old)
+    }
+
+    pub(super) fn is_growing_fast(&self) -> bool {
+        self.has_grown_by(FAST_GROWTH)
+    }
+
     /// While the cluster is filling: how long the busiest source needs for the moves that would
     /// leave it with more than one and a half fair shares.
     pub(super) fn spreading_backlog(&self) -> Duration {
-        let total = self.map.total().bytes as f64;
-        if self.filling.old_bytes.is_none_or(|(old, _)| total < 2.0 * old) {
+        if !self.has_grown_by(2.0) {
             return Duration::ZERO;
         }
         let outbound = self.map.shares().values().map(|share| share.outbound.bytes).max();

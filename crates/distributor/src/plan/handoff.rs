@@ -111,7 +111,7 @@ impl Planner {
             .clamp(largest.div_ceil(STAY_SHARD_DIVISOR), largest);
         self.map.update(begin, |entry| {
             entry.handoff = Some(Handoff::Ahead { reserved_bytes: stay_bytes });
-            entry.load = Load { bytes: stay_bytes, traffic: 0 };
+            entry.load = Load { bytes: stay_bytes, work: 0 };
         });
         let ahead = self.growing_ends().map(|entry| entry.shard.range.begin.clone());
         self.handoffs.ahead = ahead.chain([begin.clone()]).collect();
@@ -134,7 +134,7 @@ impl Planner {
     /// The lightest of the existing teams, other than the map's own, and of a new team of the three
     /// lightest servers, if they may form one.
     fn lightest_team(&self, entry: &Entry, barred: &[Replica]) -> Option<Vec<Replica>> {
-        let bytes = |server: &Replica| self.map.load_of(server.node).bytes;
+        let bytes = |server: &Replica| self.weighed_bytes(server.node);
         let is_free = |server: &Replica| {
             self.has_room(server.node, entry.load.bytes, Urgency::Routine)
                 && !includes(barred, server.node)

@@ -24,7 +24,7 @@ const EDIT_BYTES_MAX: usize = 500_000;
 /// Replicas in order of node id.
 pub type Team = Rc<[Replica]>;
 
-/// A shard's part in a recent handoff. Its writes do not count as traffic: they will not stay.
+/// A shard's part in a recent handoff. Its writes do not count as work: they will not stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Handoff {
     /// The writer has passed the shard.
@@ -37,8 +37,8 @@ pub enum Handoff {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
     pub bytes: u64,
-    /// Work a second, counted in reads.
-    pub traffic: u64,
+    /// In nanoseconds a second, as storage counts them.
+    pub work: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +51,8 @@ pub struct Entry {
     pub bytes_so_far: Option<u64>,
     /// When the shard got its bounds.
     pub cut_at: Instant,
+    /// When its work last doubled or halved.
+    pub steady_since: Instant,
     pub handoff: Option<Handoff>,
     /// When its owners or its move last changed, or a destination last copied some of it.
     pub progressed_at: Instant,
@@ -107,6 +109,7 @@ impl Entry {
             measured: false,
             bytes_so_far: None,
             cut_at: now,
+            steady_since: now,
             handoff: None,
             progressed_at: now,
             vacated: BTreeSet::new(),
@@ -395,7 +398,7 @@ pub fn assigned_by(assignee: &Replica, shard: &Shard) -> Revision {
 
 impl Load {
     pub fn divided(self, parts: u64) -> Self {
-        Self { bytes: self.bytes / parts, traffic: self.traffic / parts }
+        Self { bytes: self.bytes / parts, work: self.work / parts }
     }
 }
 
@@ -403,7 +406,7 @@ impl Add for Load {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { bytes: self.bytes + other.bytes, traffic: self.traffic + other.traffic }
+        Self { bytes: self.bytes + other.bytes, work: self.work + other.work }
     }
 }
 
@@ -411,7 +414,7 @@ impl Sub for Load {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self { bytes: self.bytes - other.bytes, traffic: self.traffic - other.traffic }
+        Self { bytes: self.bytes - other.bytes, work: self.work - other.work }
     }
 }
 

@@ -20,6 +20,7 @@ mod spread;
 mod stranded;
 mod summary;
 mod survey;
+mod targets;
 #[cfg(test)]
 mod tests;
 mod trim;
@@ -42,6 +43,9 @@ use self::{
     roster::Roster,
 };
 
+/// A thousandth of a core.
+const FAIR_WORK_MIN: u64 = 1_000_000;
+
 pub struct Planner {
     settings: Settings,
     /// The time, as of the last call that gave it.
@@ -58,6 +62,7 @@ pub struct Planner {
     surveyor: survey::Surveyor,
     resizer: resize::Resizer,
     handoffs: handoff::Handoffs,
+    targets: targets::Targets,
     balancer: balance::Balancer,
     filling: filling::Filling,
     forecast: forecast::Forecast,
@@ -87,6 +92,7 @@ impl Planner {
             surveyor: survey::Surveyor::default(),
             resizer: resize::Resizer::default(),
             handoffs: handoff::Handoffs::default(),
+            targets: targets::Targets::default(),
             balancer: balance::Balancer::default(),
             filling: filling::Filling::default(),
             forecast: forecast::Forecast::default(),
@@ -160,6 +166,7 @@ impl Planner {
         if !self.has_all_inventories {
             return None;
         }
+        self.targets = self.work_out_targets();
         self.shorten_handoffs();
         self.finish_moves();
         let repairing = self.repair();
@@ -191,7 +198,7 @@ impl Planner {
         self.has_all_inventories = self.has_all_inventories || self.roster.has_asked_all();
     }
 
-    /// What each server would carry in a perfect balance. Never so small that evening out a
+    /// What a server would carry in a perfect balance of like ones. Never so small that evening out a
     /// difference of that order would be wasted effort.
     fn fair_share(&self) -> Load {
         let servers = self.roster.servers().filter(|server| server.takes_a_share()).count();
@@ -200,7 +207,7 @@ impl Planner {
         let largest = self.settings.shard_bytes_max;
         Load {
             bytes: share(total.bytes).max((largest / 32).max(largest.min(1 << 16))),
-            traffic: share(total.traffic).max((largest / 256).clamp(100, 1000)),
+            work: share(total.work).max(FAIR_WORK_MIN),
         }
     }
 }

@@ -32,6 +32,10 @@ impl Planner {
         }
     }
 
+    pub(super) fn is_any_disk_full(&self) -> bool {
+        self.map.shares().keys().any(|&node| self.is_full(node))
+    }
+
     fn is_full(&self, node: NodeId) -> bool {
         let server = self.roster.server(node);
         server.is_running() && self.spare_bytes(server) == 0

@@ -293,7 +293,7 @@ impl Planner {
                 share.teams.iter().any(extends)
             });
             let shards = share.map_or(0, |share| share.shards.len());
-            (!has_team && !self.may_join_new_team(node, 1), self.map.load_of(node).bytes, shards)
+            (!has_team && !self.may_join_new_team(node, 1), self.weighed_bytes(node), shards)
         });
         if kind == Kind::StandIn && best.is_some() {
             probe("distributor: called on a fallback server");

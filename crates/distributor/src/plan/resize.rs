@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_protocol::{
     Address, Key, KeyRange,
     messages::storage::{Cut, Measurement},
-    shard_map::Shard,
+    shard_map::{Replica, Shard},
 };
 use ledgerline_runtime::probe;
 
@@ -21,13 +21,14 @@ use super::{
     moves::Urgency,
 };
 
-/// No shard may have more than this part of a server's fair share of bytes, or of traffic.
+/// No shard may have more than this part of a server's fair share of bytes. Nor of work, while one of
+/// its owners is short of time.
 const BYTES_DIVISOR: u64 = 16;
-const TRAFFIC_DIVISOR: u64 = 8;
+const WORK_DIVISOR: u64 = 8;
 /// A server reads the bounds of all its shards in one transaction, and sends them in one message. So
 /// a shard may be as large a part of a server's fair share as its bounds are of this.
 const BOUNDS_BYTES_PER_SERVER: u64 = 1 << 20;
-const PIECES_BY_TRAFFIC_MAX: u64 = 16;
+const PIECES_BY_WORK_MAX: u64 = 16;
 /// Bounds each of the resizer's two lists. What does not fit comes up again in a later survey.
 const BACKLOG_MAX: usize = 4096;
 
@@ -74,7 +75,7 @@ impl Planner {
                 continue;
             }
             cut_requests.extend(self.cut_request(entry, limit));
-            if entry.load.traffic > limit.traffic / 2 {
+            if entry.load.work > limit.work / 4 {
                 self.surveyor.watch(begin);
             } else if is_small(entry.load, limit) {
                 self.resizer.consider_merging(begin);
@@ -157,20 +158,24 @@ impl Planner {
     fn shard_limit(&self, fair: Load, begin: &Key, end: &Key) -> Load {
         let worth = fair.bytes / BOUNDS_BYTES_PER_SERVER * (begin.len() + end.len()) as u64;
         let bytes = (fair.bytes / BYTES_DIVISOR).min(self.settings.shard_bytes_max.max(worth));
-        Load { bytes: bytes.max(1), traffic: fair.traffic / TRAFFIC_DIVISOR }
+        Load { bytes: bytes.max(1), work: fair.work / WORK_DIVISOR }
     }
 
     fn cut_request(&self, entry: &Entry, limit: Load) -> Option<CutRequest> {
         // Writes at the end of a range would otherwise shave off a cold sliver in every survey.
         let has_aged = self.now - entry.cut_at >= self.settings.replace_after / 4;
         let reserved_bytes = self.reserved_bytes(entry);
+        let is_short = |owner: &Replica| self.roster.server(owner.node).is_short_of_time();
         let cut = if entry.is_system() || reserved_bytes > 0 && entry.shard.moving.is_some() {
             return None;
         } else if entry.bytes_to_move() > limit.bytes.max(reserved_bytes) {
             Cut::EveryBytes(limit.bytes.div_ceil(2))
-        } else if entry.load.traffic > limit.traffic && has_aged {
-            let pieces = 2 * entry.load.traffic / limit.traffic;
-            Cut::ByTraffic(pieces.min(PIECES_BY_TRAFFIC_MAX) as u32)
+        } else if entry.load.work > limit.work
+            && has_aged
+            && entry.shard.owners.iter().any(is_short)
+        {
+            let pieces = 2 * entry.load.work / limit.work;
+            Cut::ByTraffic(pieces.min(PIECES_BY_WORK_MAX) as u32)
         } else {
             return None;
         };
@@ -186,7 +191,7 @@ impl Planner {
         let mut whole = self.map.take(&range.begin);
         whole.handoff = (is_handoff || self.handoff(&whole).is_some()).then_some(Handoff::Behind);
         if is_handoff {
-            whole.load.traffic = 0;
+            whole.load.work = 0;
         }
         let piece_load = whole.load.divided(cuts.len() as u64 + 1);
         let (mut begin, mut load_left) = (range.begin, whole.load);
@@ -245,5 +250,5 @@ impl Planner {
 }
 
 fn is_small(load: Load, limit: Load) -> bool {
-    load.bytes <= limit.bytes / 4 && load.traffic <= limit.traffic / 4
+    load.bytes <= limit.bytes / 4 && load.work <= limit.work / 4
 }

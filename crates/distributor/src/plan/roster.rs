@@ -12,13 +12,16 @@ use ledgerline_protocol::{
     limits::VERSIONS_PER_SECOND,
     messages::{control::Membership, storage::InventoryReport},
     shard_map::{Replica, Revision},
-    status::{NodeClass, NodeStatus},
+    status::{NodeClass, NodeReport, NodeStatus},
 };
-use ledgerline_runtime::Instant;
+use ledgerline_runtime::{Instant, provoke};
 
 /// A server that was emptied for being stuck looks well again at once. For this multiple of
 /// `replace_after`, it gets data only in a repair.
 const AVOIDED_FACTOR: u32 = 30;
+/// A server is short of time if it is busier than this, averaged over about so long.
+const STRAIN_MAX: f32 = 0.7;
+const STRAIN_SPAN: Duration = Duration::from_secs(5);
 
 pub struct Server {
     /// The server's last known address, which the map may not have yet.
@@ -27,6 +30,8 @@ pub struct Server {
     pub inventory_report: Option<InventoryReport>,
     /// Less what the server has yet to write.
     pub disk_free_bytes: u64,
+    /// How much of its processor or its disk it has lately needed, from 0 to 1, and as of when.
+    strain: (f32, Instant),
     /// The controller counts the server as up, and its disk works.
     up: bool,
     /// The controller counts the server as up, but it reports a disk error. It may still be read.
@@ -81,6 +86,7 @@ impl Server {
             replica,
             inventory_report: None,
             disk_free_bytes: 0,
+            strain: (0.0, now),
             up: false,
             is_disabled: false,
             answering: None,
@@ -112,6 +118,10 @@ impl Server {
     /// Whether the server works at this moment, as far as anyone knows.
     pub fn is_healthy(&self) -> bool {
         self.troubled_since.is_none()
+    }
+
+    pub fn is_short_of_time(&self) -> bool {
+        self.strain.0 > STRAIN_MAX
     }
 
     pub fn has_failed(&self) -> bool {
@@ -241,9 +251,22 @@ impl Server {
         self.is_disabled = !self.up;
         let unwritten = status.report.storage.as_ref().map_or(0, |it| it.unwritten_bytes);
         self.disk_free_bytes = status.report.disk_free_bytes.saturating_sub(unwritten);
+        self.note_strain(&status.report, now);
         if let Some(silence) = status.down_for {
             self.on_silence(silence, now);
         }
+    }
+
+    /// Time that a virtual machine's host withholds is no need of the server's.
+    fn note_strain(&mut self, report: &NodeReport, now: Instant) {
+        let mut storage = report.storage.iter();
+        let is_disk_behind = storage.any(|it| it.is_refusing_reads || !it.write_backlog.is_zero());
+        let present =
+            if is_disk_behind { 1.0 } else { report.busy * (1.0 - report.withheld_share) };
+        let (mean, at) = self.strain;
+        let aged = (now - at).div_duration_f32(STRAIN_SPAN).min(1.0);
+        let is_provoked = provoke("distributor: took a server to be short of time");
+        self.strain = (if is_provoked { 1.0 } else { mean + (present - mean) * aged }, now);
     }
 
     /// Notes how long the server has been silent. The controller may have been counting for longer

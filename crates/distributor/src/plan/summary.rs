@@ -71,6 +71,9 @@ impl Planner {
             shards_moving: (waiting + others.count()) as u64,
             moved_bytes_per_second: self.arrivals.bytes_per_second(self.now),
             spreading_backlog: self.spreading_backlog(),
+            can_copies_wait: copies_min >= Some(COPIES)
+                && !self.is_any_disk_full()
+                && !self.is_growing_fast(),
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
             stranded_shards,
             stranded_on,

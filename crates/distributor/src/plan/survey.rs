@@ -15,9 +15,6 @@ use super::{
 const SHARDS_PER_BATCH: usize = 4096;
 const SHARDS_PER_SERVER: usize = 256;
 
-/// Applying a write of this size costs a server about as much as answering a read.
-const WRITTEN_BYTES_PER_READ: u64 = 512;
-
 /// The ranges to measure on each server.
 pub type Survey = BTreeMap<Address, Vec<KeyRange>>;
 
@@ -36,6 +33,11 @@ impl Surveyor {
     /// can be decided.
     pub fn has_seen_all(&self) -> bool {
         self.has_seen_all
+    }
+
+    /// The shards that are new or busy.
+    pub fn watched(&self) -> &BTreeSet<Key> {
+        &self.watched
     }
 
     pub fn watch(&mut self, begin: Key) {
@@ -98,10 +100,15 @@ impl Planner {
         for (range, measurements) in answers {
             let Some(entry) = self.map.get(&range.begin) else { continue };
             if entry.shard.range == range {
-                let load = self.updated_load(entry, &measurements);
+                let present = self.present_load(entry, &measurements);
+                // Work comes in bursts, so it is smoothed over a few surveys.
+                let old_work = if entry.measured { entry.load.work } else { present.work };
+                let has_leapt = present.work > 2 * old_work || old_work > 2 * present.work;
+                let load = Load { work: (3 * old_work + present.work) / 4, ..present };
                 let bytes = load.bytes.max(self.forecast.bytes(&range));
                 self.map.update(&range.begin, |entry| {
                     (entry.load, entry.measured) = (Load { bytes, ..load }, true);
+                    entry.steady_since = if has_leapt { self.now } else { entry.steady_since };
                     entry.bytes_so_far = (load.bytes < bytes).then_some(load.bytes);
                 });
                 measured.push(range.begin);
@@ -124,17 +131,15 @@ impl Planner {
         }
     }
 
-    /// A shard's load after new measurements. Clients choose among the owners, so reads are
-    /// averaged. Traffic comes in bursts, so it is smoothed over a few surveys.
-    fn updated_load(&self, entry: &Entry, measurements: &[Measurement]) -> Load {
+    /// Clients choose among the owners, so reads are averaged.
+    fn present_load(&self, entry: &Entry, measurements: &[Measurement]) -> Load {
         let mean = |of: fn(&Measurement) -> u64| {
             measurements.iter().map(of).sum::<u64>() / measurements.len() as u64
         };
-        let mut traffic = mean(|of| of.reads_per_second);
+        let mut work = mean(|of| of.read_work);
         if self.handoff(entry).is_none() && self.forecast.bytes(&entry.shard.range) == 0 {
-            traffic += mean(|of| of.written_bytes_per_second) / WRITTEN_BYTES_PER_READ;
+            work += mean(|of| of.write_work);
         }
-        let traffic = if entry.measured { (3 * entry.load.traffic + traffic) / 4 } else { traffic };
-        Load { bytes: mean(|of| of.bytes).max(self.reserved_bytes(entry)), traffic }
+        Load { bytes: mean(|of| of.bytes).max(self.reserved_bytes(entry)), work }
     }
 }

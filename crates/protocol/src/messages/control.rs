@@ -244,6 +244,8 @@ pub struct Directives {
     pub load_percent: u8,
     /// A log sends each subscriber about one message in this time. Zero in all but large clusters.
     pub stream_interval: Duration,
+    /// As in [`Distribution::can_copies_wait`].
+    pub can_copies_wait: bool,
 }
 
 /// How much proxies may let in. System transactions always pass.

@@ -129,14 +129,17 @@ impl Measure {
 pub enum Cut {
     /// Into pieces of about this many bytes.
     EveryBytes(u64),
-    /// Into this many pieces with about the same recent traffic.
+    /// Into this many pieces with about the same recent work.
     ByTraffic(u32),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurement {
     pub bytes: u64,
-    pub reads_per_second: u64,
+    /// What the range's reads cost, in nanoseconds a second. Work is counted and not timed, so it is
+    /// the same on a slow machine.
+    pub read_work: u64,
+    pub write_work: u64,
     pub written_bytes_per_second: u64,
     /// The keys at which to cut, in order, and strictly inside the range.
     pub cuts: Vec<Key>,

@@ -206,6 +206,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         payload_room_bytes: 0,
         load_percent: 0,
         stream_interval: Duration::ZERO,
+        can_copies_wait: false,
     };
     Host {
         runtime: rpc.runtime().clone(),
@@ -234,6 +235,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         lost: Signal::default(),
         halt: Default::default(),
         stalls: Cell::default(),
+        busy: Cell::default(),
         present_stall: Cell::default(),
         stalled_until: Cell::default(),
         link_narrow_until: Cell::default(),

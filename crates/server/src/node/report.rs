@@ -24,9 +24,10 @@ impl Node {
         let applied = self.storage.followed().max(noted);
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         let network_load = pipeline.proxy.as_ref().map_or(0.0, |proxy| proxy.network_load());
+        self.host.busy.set(self.load.borrow_mut().busy_share(&self.host.runtime));
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
-            busy: self.load.borrow_mut().busy_share(&self.host.runtime).max(network_load),
+            busy: self.host.busy.get().max(network_load),
             cores: self.host.runtime.cores(),
             cpu_quota: self.host.runtime.cpu_quota(),
             lacks_io_uring: self.host.settings.lacks_io_uring,

@@ -1,10 +1,9 @@
 //! Copying the ranges that are assigned but not held, from the servers that have them.
 //!
 //! This is the destination's side. The store's `copies` module keeps a copy right while the stream
-//! goes on, and the [`source`] decides how fast it goes.
+//! goes on, and [`copy_pace`] decides how fast it goes.
 
 mod replay;
-mod source;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -20,8 +19,8 @@ use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, ke
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Signal, probe};
 
-pub use self::source::{CopyLimiter, IDLE_READS_PER_SECOND};
 use super::assignment::Shards;
+use super::copy_pace::{self, SMALL_CHUNK_BYTES};
 use super::gate::{self, Case, Permit};
 use super::lookup::{Job, look_up};
 use super::range_map::RangeSet;
@@ -29,6 +28,8 @@ use super::shared::Shared;
 
 /// Shards copied at once. Each begins with a wait if its source is behind, as in a bulk load.
 const COPIERS: usize = 16;
+/// The same while copies give way. A slow copy keeps its range's mutations for longer.
+const COPIERS_GIVING_WAY: usize = 4;
 const CHUNK_BYTES_MAX: u64 = 1 << 20;
 /// After a failure, chunks start from one row and grow by this factor.
 const CHUNK_GROWTH: u32 = 32;
@@ -127,6 +128,10 @@ impl Copier {
         let claim = self.shared.wait_for(|store| {
             let claims = &mut *self.claims.borrow_mut();
             let missing = self.shards.missing();
+            missing.ranges().next()?;
+            if claims.ranges.len() >= COPIERS_GIVING_WAY && self.time_share().is_some() {
+                return None;
+            }
             let ahead = KeyRange::new(claims.cursor.clone(), KEYSPACE_END);
             let later = missing.overlapping(&ahead.begin, &ahead.end).iter();
             let later = later.filter_map(|(range, ())| range.intersection(&ahead));
@@ -191,7 +196,9 @@ impl Copier {
             if self.shared.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
                 return false;
             }
+            let share = self.time_share();
             bytes_max = bytes_max.min(self.chunk_bytes());
+            bytes_max = bytes_max.min(share.map_or(u32::MAX, |_| SMALL_CHUNK_BYTES));
             let Some(request) = self.shared.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
@@ -213,6 +220,9 @@ impl Copier {
                 continue;
             };
             (failures, bytes_max) = (0, bytes_max.saturating_mul(CHUNK_GROWTH));
+            if let Some(share) = share {
+                self.give_way(&chunk.rows, share).await;
+            }
             self.shared.between_entries().await;
             let copied = chunk.range.clone();
             if !self.shared.store.borrow_mut().add_chunk(&range, chunk) {
@@ -226,6 +236,16 @@ impl Copier {
             }
         }
         false
+    }
+
+    fn time_share(&self) -> Option<f32> {
+        copy_pace::time_share(&self.shared.host, &self.shared.traffic.borrow_mut().totals())
+    }
+
+    async fn give_way(&self, Rows { rows, .. }: &Rows, share: f32) {
+        let bytes = rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        let (pace, runtime) = (&self.shared.copy_pace, &self.shared.host.runtime);
+        runtime.sleep(pace.wait_to_write(rows.len() as u64, bytes, share, runtime.now())).await;
     }
 
     fn is_only_owner(&self, shard: &Shard) -> bool {

@@ -298,6 +298,7 @@ impl Reads {
         value.clear();
         match self.shared.engine.get_cached(&get.key, &mut value) {
             Ok(Cached::Hit(exists)) => {
+                self.shared.traffic.borrow_mut().on_found(&get.key, 1, value.len());
                 responder.send_as(&Ok::<_, ReadError>(exists.then_some(Raw(&value))))
             }
             Ok(Cached::Cold)
@@ -341,6 +342,8 @@ impl Reads {
                 // Thousands may have waited, and each answer may be large.
                 _ if responder.is_backed_up() => responder.send(&Err(ReadError::Overloaded)),
                 Ok(values) => {
+                    let bytes = values[index].as_deref().map_or(0, <[u8]>::len);
+                    self.shared.traffic.borrow_mut().on_found(&get.key, 1, bytes);
                     responder.send_as(&checked.map(|()| values[index].as_deref().map(Raw)))
                 }
                 Err(error) => responder.send(&Err(self.shared.on_read_error(error.clone()))),
@@ -399,6 +402,10 @@ impl Reads {
             deferred.hides_part_of(passed, read.version())
                 || rows.last_key().is_some_and(|last| deferred.hides_key(last, read.version()))
         };
+        if let Read::Scan(scan, _) | Read::Part(scan, ..) = &read {
+            let mut traffic = self.shared.traffic.borrow_mut();
+            traffic.on_found(&scan.range.begin, rows.len(), rows.data().len());
+        }
         if is_wrong { read.refuse(ReadError::Overloaded) } else { read.finish(rows) }
     }
 

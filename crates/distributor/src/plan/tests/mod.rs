@@ -1,5 +1,6 @@
 mod full_disks;
 mod model;
+mod need;
 mod stranded;
 
 use std::collections::BTreeSet;
@@ -165,42 +166,6 @@ fn new_servers_take_their_share_in_few_teams() {
     assert_even(&model.totals(|cell| cell.bytes), 0.11);
     let teams: BTreeSet<_> = model.shards().into_iter().map(|shard| shard.owners).collect();
     assert!(teams.len() <= 40 * 6, "{} teams", teams.len());
-}
-
-#[test]
-fn a_hot_range_is_spread_without_upsetting_the_bytes() {
-    let mut model = settled(16);
-    model.cells[..CELLS].iter_mut().for_each(|cell| cell.reads = 5);
-    model.cells[700..760].iter_mut().for_each(|cell| cell.reads = 500);
-    model.run(60);
-    assert_even(&model.totals(|cell| cell.reads), 0.2);
-    assert_even(&model.totals(|cell| cell.bytes), 0.2);
-    assert_at_rest(&mut model);
-}
-
-#[test]
-fn one_hot_key_is_not_chased_for_ever() {
-    let mut model = settled(8);
-    model.cells[1000].reads = 100_000;
-    model.run(60);
-    assert!(model.totals(|cell| cell.bytes).iter().all(|&bytes| bytes < 325 * MB * 3 / 8 * 5 / 4));
-    assert_at_rest(&mut model);
-}
-
-#[test]
-fn noise_in_the_traffic_moves_nothing() {
-    let mut model = settled(16);
-    let mut random = 1u64;
-    let mut edits = 0;
-    for second in 0..90 {
-        for cell in &mut model.cells[..CELLS] {
-            random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
-            cell.reads = (random >> 33) % 50;
-        }
-        model.run(1);
-        edits = if second == 30 { model.edits } else { edits };
-    }
-    assert_eq!(model.edits, edits);
 }
 
 #[test]

@@ -26,6 +26,7 @@ use super::super::{Edit, Planner, Vacated};
 pub const CELLS: usize = 2048;
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_TO_COPY: u64 = 10;
+const READ_WORK: u64 = 10_000;
 
 #[derive(Clone, Copy, Default)]
 pub struct Cell {
@@ -53,6 +54,8 @@ pub struct Server {
     pub stuck_at: Option<u64>,
     /// Each cell of a shard takes this much longer to copy than the one before it.
     pub ticks_per_cell: u64,
+    /// How busy it says that it is.
+    pub busy: f32,
     boot: BootId,
     stamp: Option<u64>,
     durable: u64,
@@ -136,6 +139,7 @@ impl Model {
             deaf: false,
             stuck_at: None,
             ticks_per_cell: 0,
+            busy: 0.0,
             boot: BootId(0),
             stamp: None,
             durable: self.tick,
@@ -253,6 +257,7 @@ impl Model {
             let down_for = server.down_since.map(|since| TICK * (self.tick - since) as u32);
             let mut status = status(&server.replica, batch_id(self.tick));
             status.info.class = server.class;
+            status.report.busy = server.busy;
             status.info.process.boot = server.boot;
             status.report.disk_free_bytes = server.disk_free_bytes.saturating_sub(held_bytes);
             status.report.disk_error.clone_from(&server.disk_error);
@@ -318,7 +323,7 @@ impl Model {
             let cells = &self.cells[cells_of(&range)];
             answers.entry(range).or_default().push(Measurement {
                 bytes: cells.iter().map(|cell| cell.bytes).sum(),
-                reads_per_second: cells.iter().map(|cell| cell.reads).sum(),
+                read_work: cells.iter().map(|cell| cell.reads * READ_WORK).sum(),
                 ..Measurement::default()
             });
         }
