@@ -17,6 +17,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Signal, probe};
 
+use super::founder::is_founder;
 use super::gate::{self, Case, Permit, Verdict, inquiry::Inquiry};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
@@ -33,12 +34,6 @@ pub struct Assignment {
     pub last_ingestion: Version,
     /// The newest snapshot that was made before this assignment, and so may need the surplus.
     snapshot: Option<Version>,
-}
-
-pub fn is_founder(host: &Host) -> bool {
-    host.cluster_state().is_some_and(|cluster_state| {
-        cluster_state.founders.iter().any(|founder| founder.node == host.info.id)
-    })
 }
 
 /// Keeps `latest` up to date.

@@ -20,6 +20,7 @@ mod copy;
 mod copy_pace;
 mod follow;
 mod formats;
+mod founder;
 mod gate;
 mod header;
 mod holdings;
@@ -94,6 +95,7 @@ pub struct Storage {
     host: Rc<Host>,
     tasks: Tasks,
     database: Database,
+    disk: Arc<dyn Disk>,
     stores: Rc<Stores>,
     /// That of the live store.
     engine: Rc<dyn Engine>,
@@ -138,13 +140,14 @@ impl Storage {
             database.clone(),
             stores.clone(),
             set_aside.clone(),
-            disk,
+            disk.clone(),
             assignment.clone(),
         );
         let storage = Rc::new(Self {
             host,
             tasks: tasks.clone(),
             database,
+            disk,
             stores,
             engine,
             assignment,
@@ -364,7 +367,8 @@ impl Storage {
     }
 
     async fn run(self: Rc<Self>) {
-        let mut may_found = true;
+        let has_had_store = async || Ok(founder::has_had_store(&*self.disk).await?);
+        let mut may_found = !self.retry_forever(has_had_store).await;
         loop {
             self.retry_forever(|| self.set_aside.look()).await;
             let quarantined = self.retry_forever(|| self.stores.quarantined()).await;
@@ -468,6 +472,10 @@ impl Storage {
                 server.shared.store.borrow_mut().load_last_snapshot(row);
             }
             self.state.replace(State::Serving(server.clone()));
+            let (noted, disk) = (server.clone(), self.disk.clone());
+            tasks.spawn(
+                async move { founder::note_store(&noted.shared, &noted.persister, disk).await },
+            );
             let is_copying_halted = self.quarantine.is_copying_halted.clone();
             server.run(&self.database, metadata, &self.assignment, is_copying_halted).await
         })
@@ -480,7 +488,7 @@ impl Storage {
         self.host
             .wait_for_cluster_state(|cluster_state| cluster_state.generation.as_ref().map(drop))
             .await;
-        if may_found && assignment::is_founder(&self.host) {
+        if may_found && founder::is_founder(&self.host) {
             return Manifest {
                 position: BatchId::ORIGIN,
                 held: [KeyRange::ALL].into_iter().collect(),

@@ -64,6 +64,27 @@ fn stores_that_were_not_mounted_for_minutes_catch_up_with_all_that_was_committed
     });
 }
 
+/// The logs still reach back to the first commit, so the three could rebuild their stores where the mounts hide them.
+#[test]
+fn founders_that_run_without_their_volumes_in_a_young_cluster_lose_nothing_when_those_return() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    stage_at_length_on(seed(), scenario, async |cluster, story| {
+        let set = async |transaction: Transaction| {
+            transaction.set("kept", "yes");
+            Ok(())
+        };
+        story.operator.database.run(set).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let founders = &cluster.machines()[..3];
+        let volumes = swap_stores(cluster, founders, &[(); 3].map(|()| DiskImage::default()));
+        cluster.sleep(TIME_LIMIT).await;
+        swap_stores(cluster, founders, &volumes);
+        expect_row(story).await;
+        story.heal().await.unwrap();
+    });
+}
+
 /// Leaves every disk less room than an idle cluster's logs take in a minute. Then waits for longer than the
 /// logs could last by moving from disk to disk.
 async fn fill_the_logs(cluster: &Cluster) {
