@@ -601,7 +601,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [release-of-named-hold-does-nothing](release-of-named-hold-does-nothing.md) | `changes --hold NAME --release` succeeded without releasing anything | fixed |
 | [salvage-keeps-older-rows](salvage-keeps-older-rows.md) | Loading an older store first kept its values, and left out the newer | fixed |
 | [snapshot-begins-inside-restore](snapshot-begins-inside-restore.md) | A coordinator that was cut off made a snapshot in the middle of a restore, and its export had 0 of 3,000 rows | fixed |
-| [margin-leaves-snapshots-out](margin-leaves-snapshots-out.md) | `failures_survivable` can allow the loss of a snapshot's last copy, and the fault harness then fails | open |
+| [margin-leaves-snapshots-out](margin-leaves-snapshots-out.md) | `failures_survivable` can allow the loss of a snapshot's last copy, and the fault harness then fails | fixed |
 | [snapshot-copies-not-repaired](snapshot-copies-not-repaired.md) | A snapshot's lost or damaged copies are not made up. `status` was healthy meanwhile, and `check` did not read them | partly fixed |
 | [sync-misses-end-of-import](sync-misses-end-of-import.md) | A device that synced through an import stayed empty for good | fixed |
 | [unwritable-coordinator-blocks-restart](unwritable-coordinator-blocks-restart.md) | After a power cut, one coordinator that could not write its disk kept the cluster down | fixed |

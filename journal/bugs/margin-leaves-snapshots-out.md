@@ -1,6 +1,6 @@
 # margin-leaves-snapshots-out
 
-**As it stands:** open. `status` can say that a machine can be lost although it has the last copy of some keys of a snapshot. So the fault harness can destroy a snapshot, and then fail its final `check`.
+**As it stands:** fixed. `status` said that a machine could be lost although it had the last copy of some keys of a snapshot. So the fault harness could destroy a snapshot, and then fail its final `check`.
 
 **How it showed.** `a_real_cluster_keeps_its_promises` failed once: "no running node has a sound copy of some keys of the unnamed snapshot". No read was wrong, and no commit was lost.
 
@@ -22,4 +22,8 @@ By the logs, only 0 and 1 erased a copy, and only once it had ended. `failures_s
 **How often.** Two of the three faults that erase disks must strike three machines between them, within the life of the last snapshot, which is at most 25 s.
 From the shuffled order and the faults' lengths, that is a few runs in a hundred. This is an estimate, and it does not depend on load.
 
-**What would fix it.** Making up a snapshot's copies. Or `failures_survivable` could count them, but it would then stay low for as long as a named snapshot lacks a copy.
+**Fix.** `failures_survivable` and `vital_zones` count the snapshots' copies. The harness thus waits for a short snapshot to end, before each fault and before its `check`.
+
+**Cost.** The number stays low for as long as a named snapshot lacks a copy. The simulator keeps its snapshots through all damage, so it goes by `Status::failures_survivable_without_snapshots`, which is the old number.
+
+**Test.** `status_is_not_healthy_while_a_snapshot_lacks_a_copy`, and the mutant `margin-leaves-snapshots-out`.

@@ -10,7 +10,7 @@
 
 **Cost.** After a lost disk, `status --wait` waits until the snapshots that it had are deleted or expire. The field needs protocol 12.
 
-**Left.** The copies are still not made up, and `failures_survivable` leaves snapshots out. A snapshot is first counted when it is 3 s old, and by a new controller within about a second.
+**Left.** The copies are still not made up. A snapshot is first counted when it is 3 s old, and by a new controller within about a second.
 
 **Damage.** Each node reads its snapshots back, one at a time, about a minute after it has them and then hourly, at up to 8 MB/s. `check` has it do so at once. A copy in which any read has met damage no longer counts, but is kept. A restarted node counts it until it has read it again.
 

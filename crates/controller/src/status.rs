@@ -12,6 +12,7 @@ use ledgerline_host::{
 };
 use ledgerline_protocol::{
     Address, ClusterState, Machine, Process, View,
+    limits::COPIES,
     messages::control::Space,
     shard_map::Replica,
     status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
@@ -61,6 +62,7 @@ impl Controller {
                 is_quorum_lost: self.are_logs_lost.get(),
                 available,
                 failures_survivable: 0,
+                failures_survivable_without_snapshots: 0,
                 vital_zones: Vec::new(),
                 waiting_for,
                 limited_by: self.throttle.borrow().reason.clone(),
@@ -256,9 +258,11 @@ fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSe
     let redundancy = Redundancy::of(status, &view.cluster_state).map(|it| it.without(unknown));
     let settled =
         redundancy.as_ref().filter(|_| status.waiting_for.is_none() && space == Space::Enough);
+    let short = status.short_snapshots.iter().map(|&(_, copies)| copies as usize);
+    let snapshot_copies = short.min().unwrap_or(COPIES);
     let up = status.nodes.iter().filter(|node| node.down_for.is_none());
     let mut vital_zones = BTreeSet::from_iter(up.filter_map(|node| node.info.zone.clone()));
-    vital_zones.retain(|zone| settled.is_none_or(|it| !it.can_lose(zone)));
+    vital_zones.retain(|zone| settled.is_none_or(|it| !it.can_lose(zone, snapshot_copies)));
     let mut safe_to_remove = status.configuration.excluded.clone();
     let whole = redundancy.as_ref().filter(|it| it.has_every_shard());
     safe_to_remove.retain(|machine| {
@@ -266,6 +270,8 @@ fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSe
             && !status.has_snapshots_on(machine)
             && view.distributor.iter().all(|distributor| distributor.machine != *machine)
     });
-    status.failures_survivable = settled.map_or(0, Redundancy::failures_survivable);
+    let survivable = |copies| settled.map_or(0, |it| it.failures_survivable(copies));
+    (status.failures_survivable, status.failures_survivable_without_snapshots) =
+        (survivable(snapshot_copies), survivable(COPIES));
     (status.vital_zones, status.safe_to_remove) = (Vec::from_iter(vital_zones), safe_to_remove);
 }

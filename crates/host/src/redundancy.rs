@@ -48,8 +48,8 @@ impl<'a> Redundancy<'a> {
         self
     }
 
-    /// How many more machines, the worst chosen, can be lost.
-    pub fn failures_survivable(&self) -> u32 {
+    /// How many more machines, the worst chosen, can be lost. Some key of a snapshot has only `snapshot_copies`.
+    pub fn failures_survivable(&self, snapshot_copies: usize) -> u32 {
         // The distributor may not have heard of the latest failures yet.
         let servers = self.distribution.servers_in_use.iter();
         let boots = BTreeSet::from_iter(&self.distribution.boots);
@@ -61,6 +61,7 @@ impl<'a> Redundancy<'a> {
         let failed = BTreeSet::from_iter(failed.map(|server| &server.machine)).len();
         let copies = (self.distribution.copies_min as usize)
             .min(COPIES.saturating_sub(failed))
+            .min(snapshot_copies)
             .min(self.machines(|node| node.report.storage.is_some()));
         let mut names = self.pipeline_margin().unwrap_or(0).min(copies.saturating_sub(1));
         // The loss of one host costs all the machine names that it goes by.
@@ -70,7 +71,7 @@ impl<'a> Redundancy<'a> {
     }
 
     /// Whether every machine with a node in `zone` can be lost at once.
-    pub fn can_lose(&self, zone: &Zone) -> bool {
+    pub fn can_lose(&self, zone: &Zone, snapshot_copies: usize) -> bool {
         // A node that has not been heard may be the one that names its machine's zone.
         let may_be_inside = |node: &&NodeStatus| {
             node.info.zone.as_ref().map_or(!self.status.unheard.is_empty(), |own| own == zone)
@@ -84,7 +85,8 @@ impl<'a> Redundancy<'a> {
         let up = BTreeSet::from_iter(up.map(|node| node.info.id));
         let left = BTreeSet::from_iter(rest.sound.values().map(|node| node.info.id));
         // It is not known which copies are missing, so they are taken to be outside the zone.
-        let missing = COPIES.saturating_sub(self.distribution.copies_min as usize);
+        let missing =
+            COPIES.saturating_sub(snapshot_copies.min(self.distribution.copies_min as usize));
         let has_a_copy = |team: &Vec<NodeId>| {
             let lost = team.iter().filter(|node| up.contains(node) && !left.contains(node)).count();
             lost + missing < COPIES && team.iter().any(|node| left.contains(node))

@@ -418,8 +418,10 @@ pub struct Status {
     /// told [`Self::is_fully_available`].
     pub available: bool,
     /// How many more machines, the worst chosen, could be lost with no data lost, held commits
-    /// included, and commits going on.
+    /// and snapshots included, and commits going on.
     pub failures_survivable: u32,
+    /// The same if snapshots may be lost. Their copies are not made up, so only this recovers by itself.
+    pub failures_survivable_without_snapshots: u32,
     /// The zones that could not be lost whole, with no data lost and commits going on.
     pub vital_zones: Vec<Zone>,
     /// In plain words, what the cluster is waiting for. Commits may go on meanwhile.

@@ -183,6 +183,7 @@ fn status_is_not_healthy_while_a_snapshot_lacks_a_copy() {
         let healed = status(story).await;
         assert!(!health::is_healthy(&healed));
         assert_eq!(healed.short_snapshots, [(snapshot.record().id, 2)]);
+        assert_eq!(healed.failures_survivable, 1);
         snapshot.delete().await.unwrap();
         cluster.sleep(3 * SECOND).await;
         assert!(health::is_healthy(&status(story).await));
