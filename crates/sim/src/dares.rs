@@ -108,7 +108,8 @@ async fn fail_beside_bad_disks(cluster: &Rc<Cluster>, story: &Story) -> Result<(
     bad.nodes.iter().for_each(|node| node.drive.borrow().set_trouble(Some(trouble)));
     cluster.sleep(NOTICE).await;
     operator.look_again().await;
-    let survivable = operator.with_status(|it| it.failures_survivable).unwrap_or(0) as usize;
+    let survivable =
+        operator.with_status(|it| it.failures_survivable_without_snapshots).unwrap_or(0) as usize;
     tracing::info!(?bad, ?trouble, survivable, victims = ?others[..survivable], "failing");
     if survivable == 0 {
         return Ok(());

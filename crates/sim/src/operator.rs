@@ -81,7 +81,7 @@ impl Operator {
             _ = self.latest.replace((asked, status.map_err(|error| format!("no status: {error}"))));
             tracing::debug!(complaint = self.complaint(), moving = self.shards_moving(), "status");
             let is_whole = |status: &Status| {
-                status.failures_survivable as usize == COPIES - 1
+                status.failures_survivable_without_snapshots as usize == COPIES - 1
                     && status.configuration.excluded.is_empty()
             };
             if self.with_status(is_whole) == Some(true) && self.complaint().is_none() {
@@ -175,10 +175,10 @@ impl Operator {
         let usable =
             |machine: &&Rc<Machine>| !status.configuration.excluded.contains(&machine.name);
         let best = machines.iter().filter(usable).count().saturating_sub(COPIES).min(COPIES - 1);
-        if (status.failures_survivable as usize) < best {
+        if (status.failures_survivable_without_snapshots as usize) < best {
             let is_held = status.distribution.as_ref().is_some_and(|it| it.oldest_hold.is_some());
             let beside = if is_held { ", beside a hold" } else { "" };
-            let survivable = status.failures_survivable;
+            let survivable = status.failures_survivable_without_snapshots;
             return Some(format!("it survives {survivable} failures, not {best}{beside}"));
         }
         let listed = |address| status.nodes.iter().any(|n| n.info.process.address == address);

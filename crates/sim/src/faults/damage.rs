@@ -116,7 +116,8 @@ impl FaultInjector {
             let unsound = |node: &Rc<Node>| node.process().is_none() || self.has_bad_disk(node);
             let mut machines = machines.borrow_mut();
             let mut nodes = machines.iter().filter(|m| !m.is_destroyed()).flat_map(|m| &m.nodes);
-            let survivable = self.operator.with_status(|it| it.failures_survivable as usize);
+            let survivable =
+                self.operator.with_status(|it| it.failures_survivable_without_snapshots as usize);
             let is_believed = self.cluster.scenario.fault_mix.is_wide
                 && survivable == Some(COPIES - 1)
                 && !nodes.clone().any(|node| self.has_bad_disk(node));
@@ -140,7 +141,7 @@ impl FaultInjector {
         let look = |status: &Status| {
             let newest = status.nodes.iter().map(|node| node.report.watermark.number).max();
             let needed = *whole_from.get_or_insert(newest.unwrap_or_default());
-            status.failures_survivable as usize == COPIES - 1
+            status.failures_survivable_without_snapshots as usize == COPIES - 1
                 || status.distribution.as_ref().is_some_and(|shards| shards.durable >= needed)
         };
         self.operator.with_status(look) == Some(true)

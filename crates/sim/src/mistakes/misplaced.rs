@@ -49,7 +49,8 @@ impl Stage<'_> {
         let disks = self.disks_of(donor).await?;
         self.story.heal().await?;
         // Each taker may lose what it had, which is a failure like any other.
-        let survivable = self.status(|it: &Status| it.failures_survivable).await.unwrap_or(0);
+        let survivable =
+            self.status(|it: &Status| it.failures_survivable_without_snapshots).await.unwrap_or(0);
         let nodes = cluster.nodes();
         let places = rng.sample(0..nodes.len(), rng.within(1..=survivable.max(1) as usize));
         let takers = Vec::from_iter(places.iter().map(|&place| nodes[place].clone()));
