@@ -197,6 +197,7 @@ async fn a_commit_counts_against_its_tenants_rate_only_once_it_is_opened() {
     let (id, read_version) = (CommitId { client: 1, attempt: 1 }, Version(1));
     let commit = Commit {
         ordinal: 0,
+        run: None,
         priority,
         holds_turn: false,
         tag: None,

@@ -65,6 +65,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
 
     let _watch = peer.stream(&Watch { version: version(now), key: key(), value: Some(key()) });
     peer.call(&GetReadVersion {
+        run: None,
         confirming: None,
         is_upkeep: false,
         ordinal,
@@ -74,6 +75,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
     });
     peer.call(&Commit {
         ordinal,
+        run: None,
         priority,
         holds_turn: false,
         tag: None,
@@ -83,7 +85,11 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         writes,
         mutations,
     });
-    peer.call(&ResolveCommits { ordinal, attempts: vec![(id, version(now)); random_range(0..3)] });
+    peer.call(&ResolveCommits {
+        ordinal,
+        run: None,
+        attempts: vec![(id, version(now)); random_range(0..3)],
+    });
     peer.call(&Get { version: version(now), key: key() });
     peer.call(&Scan {
         version: version(now),

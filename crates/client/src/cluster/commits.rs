@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, channel::oneshot, future::pending};
 use ledgerline_protocol::{
-    CommitId, KEYSPACE_END, Version, Versionstamp,
+    CommitId, GenerationId, KEYSPACE_END, Version, Versionstamp,
     messages::proxy::{Abort, Commit, CommitOutcome, Refusal, Resolution, ResolveCommits},
 };
 use ledgerline_rpc::{PendingReply, RpcError};
@@ -59,12 +59,15 @@ impl Commits {
         self.pipeline.runtime()
     }
 
-    /// Sends the attempt that `build` makes from the generation's ordinal and an id, and waits for as
+    /// Sends the attempt that `build` makes from the generation's ordinal, its run and an id, and waits for as
     /// long as it takes to learn its outcome. Until `build` is called, nothing has been sent.
-    pub async fn commit(&self, build: impl FnOnce(u64, CommitId) -> Commit) -> Outcome {
+    pub async fn commit(
+        &self,
+        build: impl FnOnce(u64, Option<GenerationId>, CommitId) -> Commit,
+    ) -> Outcome {
         let proxies = self.pipeline.proxies().await?;
         let attempt = self.runtime().random();
-        let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
+        let commit = build(proxies.ordinal, proxies.run, CommitId { client: self.client, attempt });
         let attempt = (commit.id, commit.read_version);
         let parts = [commit.mutations.packed(), commit.reads.packed(), commit.writes.packed()];
         let bytes = parts.iter().map(|part| part.len()).sum::<usize>();
@@ -181,14 +184,14 @@ impl Commits {
             // A failure usually puts many in doubt at once. Those that come while there is no
             // generation to ask share one request too, as it is made anew for each try.
             let asked = parking_lot::Mutex::new(Vec::new());
-            let request = |ordinal| {
+            let request = |&Proxies { ordinal, run, .. }: &Proxies| {
                 let mut asked = asked.lock();
                 asked.retain(|doubt: &CommitInDoubt| !doubt.resolution.is_canceled());
                 self.unasked.update(|doubts| {
                     let room = ResolveCommits::ATTEMPTS_MAX - asked.len();
                     asked.extend(doubts.drain(..room.min(doubts.len())));
                 });
-                ResolveCommits { ordinal, attempts: asked.iter().map(|d| d.attempt).collect() }
+                ResolveCommits { ordinal, run, attempts: asked.iter().map(|d| d.attempt).collect() }
             };
             let answer = self.pipeline.ask_proxies(RESOLVE_HEDGE, false, request).await;
             let asked = asked.into_inner();

@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::pending;
 use ledgerline_protocol::{
-    Address, Key, Process, ResolverPartition, View,
+    Address, GenerationId, Key, Process, ResolverPartition, View,
     messages::{Call, proxy::Refusal},
 };
 use ledgerline_rpc::Rpc;
@@ -64,6 +64,7 @@ struct State {
 /// One generation's proxies, as long as the same ones are within reach.
 pub(super) struct Proxies {
     pub ordinal: u64,
+    pub run: Option<GenerationId>,
     /// Orders generations even of different sites.
     pub term: Term,
     routes: Arc<Routes>,
@@ -76,6 +77,7 @@ pub(super) struct Proxies {
 
 /// The routes into one generation's pipeline.
 struct Routes {
+    run: Option<GenerationId>,
     /// The cluster state's proxies and resolvers, which change within a generation.
     source: (Vec<Process>, Vec<ResolverPartition>),
     dismissed: Vec<Process>,
@@ -113,6 +115,7 @@ impl Proxies {
         let servers = servers.unwrap_or_else(|| routes.proxies.clone());
         Arc::new(Self {
             ordinal,
+            run: routes.run,
             term,
             routes,
             servers,
@@ -193,6 +196,7 @@ impl Pipeline {
         let relays =
             view.cluster_state.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
         let routes = Routes {
+            run: view.cluster_state.run(),
             source,
             dismissed: generation.dismissed.clone(),
             proxies: self.servers_at(proxies()),
@@ -308,7 +312,7 @@ impl Pipeline {
         &self,
         hedge: Duration,
         is_of_system: bool,
-        request: impl Fn(u64) -> R,
+        request: impl Fn(&Proxies) -> R,
     ) -> Result<(R, T), Rejection> {
         let mut backoff = RETRY;
         // The oldest try that a change of route has left behind, with its generation. It goes on,
@@ -318,7 +322,7 @@ impl Pipeline {
             let proxies = self.proxies().await?;
             earlier.take_if(|(term, _)| *term != proxies.term);
             let mut current =
-                Some(Box::pin(self.ask_once(proxies.clone(), request(proxies.ordinal), hedge)));
+                Some(Box::pin(self.ask_once(proxies.clone(), request(&proxies), hedge)));
             let answer = async {
                 let answer = current.as_mut()?.await;
                 current = None;

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use super::{
     departures::Departures,
     early_reads::EarlyReads,
-    pipeline::Pipeline,
+    pipeline::{Pipeline, Proxies},
     read_queue::{Answer, Outcome, ReadQueue},
     turns::{Turn, TurnWait, await_turn},
     waiting::{Round, Waiting},
@@ -251,8 +251,9 @@ impl ReadVersions {
         let probes = self.read_early(priority, &round).unwrap_or_default();
         let ask = |confirming| {
             let probes = &probes;
-            let request = move |ordinal| GetReadVersion {
+            let request = move |&Proxies { ordinal, run, .. }: &Proxies| GetReadVersion {
                 ordinal,
+                run,
                 priority,
                 transactions,
                 probes: probes.clone(),

@@ -198,10 +198,11 @@ impl Sealed {
                     let outcome = loop {
                         let spare =
                             selectors.take().map(|it| (it, writes.clone(), mutations.clone()));
-                        let build = |ordinal, id| {
+                        let build = |ordinal, run, id| {
                             is_sent = true;
                             Commit {
                                 ordinal,
+                                run,
                                 priority,
                                 holds_turn: version.holds_turn(),
                                 tag,

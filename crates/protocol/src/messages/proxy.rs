@@ -36,6 +36,9 @@ pub struct GetReadVersion {
     /// The generation in which the client believes the node to be a proxy. A node that has not
     /// heard of it yet waits a moment.
     pub ordinal: u64,
+    /// That generation's [run](crate::ClusterState::run). A copy of the cluster has the same ordinals, and may have
+    /// a proxy at the same address.
+    pub run: Option<GenerationId>,
     pub priority: Priority,
     /// How many transactions will share the answer.
     pub transactions: u32,
@@ -68,8 +71,9 @@ impl GetReadVersion {
 /// One attempt to commit. It must never be sent twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
-    /// As in [`GetReadVersion`].
+    /// These two are as in [`GetReadVersion`].
     pub ordinal: u64,
+    pub run: Option<GenerationId>,
     pub priority: Priority,
     /// Others may be waiting in line for this one, so it goes first and waits for no batch to fill.
     pub holds_turn: bool,
@@ -111,8 +115,9 @@ pub enum Abort {
 /// Fences these attempts, and then says for each what became of it. Safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResolveCommits {
-    /// As in [`GetReadVersion`].
+    /// These two are as in [`GetReadVersion`].
     pub ordinal: u64,
+    pub run: Option<GenerationId>,
     /// Each attempt with its read version. At most [`Self::ATTEMPTS_MAX`].
     pub attempts: Vec<(CommitId, Version)>,
 }

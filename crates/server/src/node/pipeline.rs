@@ -4,7 +4,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_host::Host;
-use ledgerline_protocol::{Generation, GenerationId, Process};
+use ledgerline_protocol::{Generation, GenerationId, Process, StateId};
 use ledgerline_proxy::Proxy;
 use ledgerline_resolver::Resolver;
 use ledgerline_runtime::{Scope, Signal, Tasks, yield_now};
@@ -18,6 +18,7 @@ const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Default)]
 pub struct Pipeline {
     generation: Option<GenerationId>,
+    pub run: Option<GenerationId>,
     pub sequencer: Option<Rc<Sequencer>>,
     pub proxy: Option<Rc<Proxy>>,
     pub resolver: Option<Rc<Resolver>>,
@@ -61,11 +62,11 @@ impl Pipelines {
                     && generation.dismissed.contains(&self.host.info.process);
                 (cluster_state.ordinal() > current.ordinal()
                     || is_same && (has_new_role || is_dismissed))
-                    .then(|| (generation.clone(), cluster_state.revision, is_same && !is_dismissed))
+                    .then(|| (generation.clone(), cluster_state.id(), is_same && !is_dismissed))
             });
-            let (generation, revision, keeps_roles) = news.await;
+            let (generation, state, keeps_roles) = news.await;
             let running = if keeps_roles { Pipeline::clone(&current) } else { Pipeline::default() };
-            self.current.set(Rc::new(self.start_roles(running, &generation, revision)));
+            self.current.set(Rc::new(self.start_roles(running, &generation, state)));
         }
     }
 
@@ -81,7 +82,8 @@ impl Pipelines {
 
     /// Adds to the `running` roles. Unless the node is dismissed, a role that has been taken away runs until its
     /// generation ends: a resolver still checks old reads, and a proxy serves the clients that have not heard.
-    fn start_roles(&self, running: Pipeline, generation: &Generation, revision: u64) -> Pipeline {
+    fn start_roles(&self, running: Pipeline, generation: &Generation, state: StateId) -> Pipeline {
+        let StateId { revision, run, .. } = state;
         let Pipeline { sequencer, proxy, resolver, tasks, .. } = running;
         let (host, scope) = (&self.host, tasks.unwrap_or_else(|| self.tasks.scope().into()));
         let tasks = || Tasks::clone(&scope);
@@ -97,6 +99,7 @@ impl Pipelines {
         let start_resolver = || Resolver::start(host.clone(), tasks(), generation);
         Pipeline {
             generation: Some(generation.id()),
+            run,
             sequencer: sequencer.or_else(|| is_sequencer.then(start_sequencer)),
             proxy: proxy.or_else(|| place.map(start_proxy)),
             resolver: resolver.or_else(|| is_resolver.then(start_resolver)),

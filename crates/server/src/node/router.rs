@@ -8,7 +8,7 @@ use ledgerline_host::{
     link_speed,
 };
 use ledgerline_protocol::{
-    View,
+    GenerationId, View,
     messages::{
         Request,
         backup::{ReadClock, RunTask},
@@ -165,15 +165,20 @@ impl Node {
     fn route_to_proxy(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
         match incoming.tag() {
             GetReadVersion::TAG => incoming.call().map(|(ask, reply): (GetReadVersion, _)| {
-                self.ask_proxy(ask.ordinal, ask, reply, |p, ask, r| p.on_get_read_version(ask, r))
-            }),
-            Commit::TAG => incoming.prepared().map(|(Inspected { commit, summary }, reply)| {
-                self.ask_proxy(commit.ordinal, commit, reply, |proxy, commit, reply| {
-                    proxy.on_commit(Inspected { commit, summary }, reply)
+                self.ask_proxy((ask.ordinal, ask.run), ask, reply, |p, ask, r| {
+                    p.on_get_read_version(ask, r)
                 })
             }),
+            Commit::TAG => incoming.prepared().map(|(Inspected { commit, summary }, reply)| {
+                self.ask_proxy(
+                    (commit.ordinal, commit.run),
+                    commit,
+                    reply,
+                    |proxy, commit, reply| proxy.on_commit(Inspected { commit, summary }, reply),
+                )
+            }),
             ResolveCommits::TAG => incoming.call().map(|(ask, reply): (ResolveCommits, _)| {
-                self.ask_proxy(ask.ordinal, ask, reply, Proxy::on_resolve)
+                self.ask_proxy((ask.ordinal, ask.run), ask, reply, Proxy::on_resolve)
             }),
             _ => None,
         }
@@ -181,13 +186,14 @@ impl Node {
 
     fn ask_proxy<R: Relayable>(
         self: &Rc<Self>,
-        ordinal: u64,
+        (ordinal, run): (u64, Option<GenerationId>),
         request: R,
         reply: Responder<R>,
         handle: impl FnOnce(&Rc<Proxy>, R, Responder<R>) + 'static,
     ) {
         let this = self.clone();
         self.pipeline.with_pipeline(ordinal, move |pipeline| match &pipeline.proxy {
+            Some(_) if pipeline.run != run => reply.send(&R::UNAVAILABLE),
             Some(proxy) => handle(proxy, request, reply),
             None => request.relay(&this, ordinal, reply),
         })

@@ -158,7 +158,11 @@ impl SiteService {
         let site =
             cluster_state.site().filter(|it| it.is_standby() && it.attachment == ask.attachment)?;
         let proxy = &cluster_state.generation.as_ref()?.proxies.first()?.address;
-        let request = ResolveCommits { ordinal: cluster_state.ordinal(), attempts: ask.attempts };
+        let request = ResolveCommits {
+            ordinal: cluster_state.ordinal(),
+            run: cluster_state.run(),
+            attempts: ask.attempts,
+        };
         let resolutions = self.rpc.call(proxy, &request).await.ok()?.ok()?;
         let if_known = |(resolution, &(_, read_version))| match site.is_exact_at(read_version) {
             true => resolution,

@@ -11,11 +11,16 @@ use super::Worker;
 
 pub async fn commit(worker: &Worker) {
     let Worker { database, history, cluster, rng, .. } = worker;
-    let generation =
-        database.view().wait_for(|view| view.as_ref()?.cluster_state.generation.clone()).await;
+    let view = database.view();
+    let known = view.wait_for(|view| {
+        let state = &view.as_ref()?.cluster_state;
+        Some((state.generation.clone()?, state.run()))
+    });
+    let (generation, run) = known.await;
     let send = async |mutations| {
         let commit = Commit {
             ordinal: generation.id().ordinal,
+            run,
             priority: Default::default(),
             holds_turn: false,
             tag: None,

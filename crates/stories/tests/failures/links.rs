@@ -170,6 +170,7 @@ async fn fill_links(
         let set = Mutation::new(MutationKind::Set, b"key", &value);
         let commit = Commit {
             ordinal: story.operator.generation(),
+            run: None,
             priority: Priority::Normal,
             holds_turn: false,
             tag: None,

@@ -7,7 +7,11 @@ use std::{
 
 use ledgerline_client::{Database, Error, KeyRange, admin};
 use ledgerline_protocol::{
-    messages::control::{Configure, GetStatus},
+    ClusterState,
+    messages::{
+        control::{Configure, GetStatus},
+        proxy::{GetReadVersion, Refusal},
+    },
     status::{NodeClass, NodeStatus, Role, Status},
 };
 
@@ -242,6 +246,34 @@ fn a_node_that_boots_beside_another_run_erases_no_shard_and_no_snapshot() {
         let snapshot = application(cluster).snapshot("s").await.unwrap();
         let read = story.within(20 * SECOND, "keep a snapshot", snapshot.begin().get("k")).await;
         assert_eq!(read, Ok(Ok(Some("new".into()))), "the snapshot is gone");
+    });
+}
+
+/// A node that has kept running asks so, with no controller to tell it better.
+#[test]
+fn a_revived_run_gives_no_read_version_to_one_who_knows_the_later_run() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let folders = with_two_erased(retire_founders(cluster, story, 4).await);
+        let later = story.operator.database.view().get().unwrap().cluster_state.clone();
+        boot_founders(cluster, &folders).await;
+        let misled = application(cluster);
+        set(&misled, "revived").await;
+        let revived = || misled.view().get().unwrap().cluster_state.clone();
+        let proxy = || revived().generation.as_ref().unwrap().proxies[0].address.clone();
+        let ask = async |known: &ClusterState| {
+            let request = GetReadVersion {
+                ordinal: revived().ordinal(),
+                run: known.run(),
+                priority: Default::default(),
+                transactions: 1,
+                probes: Default::default(),
+                confirming: None,
+                is_upkeep: false,
+            };
+            misled.rpc().call(&proxy(), &request).await.unwrap().err()
+        };
+        assert_eq!(ask(&revived()).await, None);
+        assert_eq!(ask(&later).await, Some(Refusal::Unavailable));
     });
 }
 

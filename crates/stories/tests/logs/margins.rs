@@ -654,7 +654,11 @@ fn logs_of_held_commits_that_are_all_gone_hold_up_only_attempts_of_their_time_un
             let view = view(story);
             let proxy = &view.cluster_state.generation.as_ref().unwrap().proxies[0].address;
             let attempts = vec![(CommitId { client: 0, attempt: 0 }, read_version)];
-            let request = ResolveCommits { ordinal: view.cluster_state.ordinal(), attempts };
+            let request = ResolveCommits {
+                ordinal: view.cluster_state.ordinal(),
+                run: view.cluster_state.run(),
+                attempts,
+            };
             match database.rpc().call(proxy, &request).await {
                 Ok(Ok(resolutions)) => break resolutions,
                 _ => cluster.sleep(SECOND / 10).await,

@@ -121,7 +121,11 @@ fn one_log_with_both_stripes_resolves_the_commits_of_both() {
         let resolutions = loop {
             let state = view(story).cluster_state.clone();
             let proxy = &state.generation.as_ref().unwrap().proxies[0].address;
-            let request = ResolveCommits { ordinal: state.ordinal(), attempts: attempts.concat() };
+            let request = ResolveCommits {
+                ordinal: state.ordinal(),
+                run: state.run(),
+                attempts: attempts.concat(),
+            };
             let reply = story.within(2 * SECOND, "resolve", node.rpc().call(proxy, &request));
             match reply.await {
                 Ok(Ok(Ok(resolutions))) => break resolutions,

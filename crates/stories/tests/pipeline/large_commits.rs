@@ -139,6 +139,7 @@ fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
             let set = Mutation::new(MutationKind::Set, b"key", b"value");
             let commit = Commit {
                 ordinal: before,
+                run: None,
                 priority: Priority::Normal,
                 holds_turn: false,
                 tag: None,
@@ -309,6 +310,7 @@ fn check_that_a_commit_passes_slow_proxies(scenario: Scenario, slow: usize) {
             let set = Mutation::new(MutationKind::Set, b"key", &[0; VALUE_BYTES_MAX]);
             let commit = Commit {
                 ordinal,
+                run: None,
                 priority: Priority::Normal,
                 holds_turn: false,
                 tag: None,

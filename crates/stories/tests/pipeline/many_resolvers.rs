@@ -81,7 +81,8 @@ fn resolving_the_most_attempts_causes_no_recovery_with_160_resolvers() {
 
         let attempts = 0..ResolveCommits::ATTEMPTS_MAX as u64;
         let attempts = attempts.map(|attempt| (CommitId { client: 1, attempt }, version));
-        let request = ResolveCommits { ordinal: state.ordinal(), attempts: attempts.collect() };
+        let request =
+            ResolveCommits { ordinal: state.ordinal(), run: None, attempts: attempts.collect() };
         let resolutions = client.rpc().call(&generation.proxies[0].address, &request).await;
         let resolutions = resolutions.unwrap().unwrap();
         assert!(resolutions == vec![Resolution::NotCommitted; request.attempts.len()]);

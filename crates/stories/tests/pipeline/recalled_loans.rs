@@ -56,6 +56,7 @@ fn a_slow_proxy_keeps_its_loan_until_it_is_recalled_and_the_logs_then_drop_its_p
             let set = Mutation::new(MutationKind::Set, &keys, &[0; VALUE_BYTES_MAX]);
             let commit = Commit {
                 ordinal: story.operator.generation(),
+                run: None,
                 priority: Priority::Normal,
                 holds_turn: false,
                 tag: None,
@@ -121,6 +122,7 @@ fn check_that_a_large_commit_passes_lesser_ones(
             let set = Mutation::new(MutationKind::Set, b"key", &[0; VALUE_BYTES_MAX]);
             let commit = Commit {
                 ordinal: story.operator.generation(),
+                run: None,
                 priority: Priority::Normal,
                 holds_turn: false,
                 tag: None,

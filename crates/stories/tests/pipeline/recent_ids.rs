@@ -22,7 +22,7 @@ fn a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache
         let (mut attempts, mut expected) = (Vec::new(), Vec::new());
         let check = async |attempts: &[_], expected: &[Resolution]| {
             let ordinal = story.operator.generation();
-            let request = ResolveCommits { ordinal, attempts: attempts.into() };
+            let request = ResolveCommits { ordinal, run: None, attempts: attempts.into() };
             let resolutions = database.rpc().call(&proxy().address, &request).await;
             assert_eq!(resolutions.unwrap().unwrap(), expected);
         };
@@ -34,6 +34,7 @@ fn a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache
                 let set = Mutation::new(MutationKind::Set, b"key", &[0; VALUE_BYTES_MAX]);
                 let commit = Commit {
                     ordinal: story.operator.generation(),
+                    run: None,
                     priority: Priority::Normal,
                     holds_turn: false,
                     tag: None,
@@ -77,8 +78,11 @@ fn a_log_that_has_restarted_reads_its_large_batches_for_one_search_only() {
         let resolve = async || loop {
             read_version().await.unwrap();
             let proxy = view(story).cluster_state.generation.as_ref().unwrap().proxies[0].clone();
-            let request =
-                ResolveCommits { ordinal: story.operator.generation(), attempts: vec![unsent] };
+            let request = ResolveCommits {
+                ordinal: story.operator.generation(),
+                run: view(story).cluster_state.run(),
+                attempts: vec![unsent],
+            };
             if let Ok(Ok(resolutions)) = database.rpc().call(&proxy.address, &request).await {
                 break resolutions;
             }

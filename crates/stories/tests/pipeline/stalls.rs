@@ -47,6 +47,7 @@ impl Sender {
     ) -> (CommitOutcome, Duration) {
         let commit = Commit {
             ordinal: self.generation.id().ordinal,
+            run: None,
             priority: Default::default(),
             holds_turn: false,
             tag: None,

@@ -296,6 +296,7 @@ fn assert_blind_writers_keep(percent: u32, range: KeyRange) {
             };
             let commit = Commit {
                 ordinal: state.ordinal(),
+                run: None,
                 priority: Priority::Normal,
                 holds_turn: true,
                 tag: None,
@@ -356,6 +357,7 @@ fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commit
             loop {
                 let commit = Commit {
                     ordinal: state.ordinal(),
+                    run: None,
                     priority: Priority::Normal,
                     holds_turn: true,
                     tag: None,
@@ -530,6 +532,7 @@ fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
                 lost_with = read_version;
                 let commit = Commit {
                     ordinal: state.ordinal(),
+                    run: None,
                     priority: Priority::Normal,
                     holds_turn: true,
                     tag: None,
@@ -782,6 +785,7 @@ fn assert_refusals_at_most(per_thousand: usize, written: [&'static str; 2]) {
                 lost_with = read_version;
                 let commit = Commit {
                     ordinal: state.ordinal(),
+                    run: None,
                     priority: Priority::Normal,
                     holds_turn: true,
                     tag: None,
@@ -947,6 +951,7 @@ fn assert_user_commits_beside_oldest_claims(keys: &'static [&str], claims: usize
             let Ok(read_version) = turn.next().await else { continue };
             let commit = Commit {
                 ordinal: state.ordinal(),
+                run: None,
                 priority: Priority::Normal,
                 holds_turn: true,
                 tag: None,

@@ -156,6 +156,7 @@ fn a_tenant_learns_no_other_keys_from_maps_status_probes_or_notices() {
                 };
                 let ask = GetReadVersion {
                     ordinal,
+                    run: None,
                     priority: Priority::Normal,
                     transactions: 1,
                     probes,

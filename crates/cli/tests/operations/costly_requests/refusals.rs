@@ -72,7 +72,10 @@ async fn a_request_beyond_a_limit_is_told_which() {
     check_refused(eventually(peer.call(&measure)).await, "ranges");
     let (ordinal, proxy) = attacker.proxy().await;
     let attempts = vec![(CommitId { client: 0, attempt: 0 }, Version(0)); 20_001];
-    check_refused(eventually(proxy.call(&ResolveCommits { ordinal, attempts })).await, "attempts");
+    check_refused(
+        eventually(proxy.call(&ResolveCommits { ordinal, run: None, attempts })).await,
+        "attempts",
+    );
     check_refused(commit(reads(2_700_000, Rising)).await, "bytes");
     assert_eq!(increment(cluster.database()).await, 1);
 }
