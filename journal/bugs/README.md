@@ -31,7 +31,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [lost-map-or-team-unrecoverable](lost-map-or-team-unrecoverable.md) | `force-recover` cannot help once all copies of the shard map, or all four logs of a team, are lost | open |
 | [memory-budget-passed](memory-budget-passed.md) | A node can take more than `--memory` | open |
 | [no-certificate-revocation](no-certificate-revocation.md) | A leaked certificate of a client, an operator or a node works until it expires or the authority is changed | open |
-| [no-tls-trusts-everyone](no-tls-trusts-everyone.md) | Without TLS, whoever reaches a node's port is trusted as a node, including other users of the same machine | open |
+| [no-tls-trusts-everyone](no-tls-trusts-everyone.md) | Without TLS, whoever reaches a node's port was trusted as a node, including other users of the same machine | partly fixed |
 | [one-certificate-many-clients](one-certificate-many-clients.md) | A plain client's certificate that is used from many hosts counts as many clients, and so gets many shares | open |
 | [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines do not hold 250,000 commits a second | open |
 | [power-cut-waits-for-one-machine](power-cut-waits-for-one-machine.md) | After a power cut of all machines, one absent coordinator or log keeps the cluster down until `declare-lost` | a limit |

@@ -48,7 +48,7 @@ pub struct Dev {
     /// Make certificates, and use TLS on every connection. The folder remembers that
     #[arg(long)]
     tls: bool,
-    /// Stop using TLS in a folder that was made with --tls. Whoever can reach a port may then do anything
+    /// Admit other users without TLS, even in a folder that was made with --tls. Whoever can reach a port may then do anything
     #[arg(long, conflicts_with = "tls")]
     insecure: bool,
     /// Delay all traffic, so that any two nodes, and a node and a client, are this round trip apart
@@ -101,6 +101,10 @@ impl Dev {
             let nodes = self.nodes.map_or(new.nodes, usize::from);
             Plan { pipeline_nodes: ledgerline_server::pipeline_nodes_wanted(nodes), ..new.clone() }
         });
+        let mut node_arguments = self.node_arguments;
+        if self.insecure && !node_arguments.iter().any(|it| it == "--insecure") {
+            node_arguments.push("--insecure".into());
+        }
         Ok(Plan {
             nodes: self.nodes.map_or(old.nodes, usize::from),
             zones: self.zones.map(usize::from).or(old.zones),
@@ -112,7 +116,7 @@ impl Dev {
             standby_of: self.standby_of.map(std::path::absolute).transpose()?.or(old.standby_of),
             // The sites have recorded the addresses of the forwarder.
             site_round_trip: self.site_round_trip.or(old.site_round_trip),
-            node_arguments: self.node_arguments,
+            node_arguments,
             node_cores: self.node_cores.unwrap_or_default().0,
             delay: round_trip.map(|round_trip| Delay { round_trip, program: own, cores }),
             ..new

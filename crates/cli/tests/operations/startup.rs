@@ -14,6 +14,18 @@ fn fourth_node(plan: &Plan, overrides: &[&str]) -> Vec<String> {
     plan.argv(3).into_iter().skip(1).chain(overrides).collect()
 }
 
+/// The program, as another user, who is let into `dir`. That user may not be able to reach the binary where it is.
+fn as_nobody(dir: &TempDir) -> tokio::process::Command {
+    let copy = dir.path().join("ledgerline");
+    assert!(
+        std::process::Command::new("cp").arg(LEDGERLINE).arg(&copy).status().unwrap().success()
+    );
+    fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o755)).unwrap();
+    let mut command = tokio::process::Command::new(copy);
+    command.uid(65534).kill_on_drop(true);
+    command
+}
+
 async fn start_alone(overrides: &[&str]) -> Outcome {
     let dir = TempDir::new().unwrap();
     let plan = Plan::for_test(LEDGERLINE, dir.path());
@@ -134,14 +146,9 @@ async fn an_unwritable_folder_is_refused() {
     fs::set_permissions(plan.data_dir(3), fs::Permissions::from_mode(0o555)).unwrap();
     let mut node = command(&fourth_node(&plan, &[]));
     if rustix::process::geteuid().is_root() {
-        // Root can write anywhere, and nobody else may be able to reach the binary where it is.
-        let copy = dir.path().join("ledgerline");
-        assert!(
-            std::process::Command::new("cp").arg(LEDGERLINE).arg(&copy).status().unwrap().success()
-        );
-        fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o755)).unwrap();
-        node = tokio::process::Command::new(copy);
-        node.args(fourth_node(&plan, &[])).uid(65534).kill_on_drop(true);
+        // Root can write anywhere.
+        node = as_nobody(&dir);
+        node.args(fourth_node(&plan, &[]));
     }
     finish(node).await.fails_with(&words);
 }
@@ -149,4 +156,25 @@ async fn an_unwritable_folder_is_refused() {
 #[tokio::test]
 async fn listening_beyond_loopback_needs_a_certificate_or_consent() {
     start_alone(&["--listen", "0.0.0.0:24499"]).await.fails_with(&["--certificate", "--insecure"]);
+}
+
+#[tokio::test]
+async fn another_user_is_admitted_without_tls_only_by_consent() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can act as another user");
+    }
+    for consent in [None, Some("--insecure".to_string())] {
+        let fixture = Fixture::start(|plan| plan.node_arguments.extend(consent.clone())).await;
+        let dir = TempDir::new().unwrap();
+        let file = dir.path().join("ledgerline.cluster");
+        fs::copy(fixture.cluster.plan().nodes_cluster_file(), &file).unwrap();
+        fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+        let mut shell = as_nobody(&dir);
+        shell.args(["shell", "--exec", "set k v", "--cluster"]).arg(file);
+        let outcome = finish(shell).await;
+        match consent {
+            Some(_) => assert!(outcome.success, "{outcome:?}"),
+            None => outcome.fails_with(&["own user", "--insecure"]),
+        }
+    }
 }

@@ -31,8 +31,9 @@ use tokio_rustls::TlsStream;
 
 use super::{
     handshake_turns::Turns,
+    local_user::is_own_users,
     stream::Stream,
-    tcp::exchange_openings,
+    tcp::{exchange_openings, refuse_user},
     tls::{Tls, public_key, tenant_of},
 };
 use crate::{Accepted, ClientId, Listener, Socket, race};
@@ -48,12 +49,20 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(20);
 /// the node three quarters.
 const NICENESS: i32 = 5;
 
-/// A node's listening socket. Without TLS, whoever can reach it is trusted as a node.
+/// A node's listening socket. Without TLS, whoever it admits is trusted as a node.
 pub struct TcpListener {
     address: SocketAddr,
     admitted: mpsc::Receiver<(Admitted, IpAddr)>,
     /// The handshake thread, which ends once `admitted` is closed.
     thread: Option<JoinHandle<()>>,
+}
+
+/// Who gets past the handshake.
+#[derive(Clone)]
+enum Callers {
+    Anybody,
+    OwnUser,
+    Certified(Tls),
 }
 
 /// A connection after its handshake.
@@ -77,6 +86,15 @@ struct Line {
 
 impl TcpListener {
     pub fn bind(address: SocketAddr, tls: Option<Tls>) -> io::Result<Self> {
+        Self::bind_for(address, tls.map_or(Callers::Anybody, Callers::Certified))
+    }
+
+    /// Without TLS, for only the processes on this machine of this one's user, or of root.
+    pub fn bind_for_own_user(address: SocketAddr) -> io::Result<Self> {
+        Self::bind_for(address, Callers::OwnUser)
+    }
+
+    fn bind_for(address: SocketAddr, callers: Callers) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
@@ -91,7 +109,7 @@ impl TcpListener {
             _ = rustix::process::nice(NICENESS);
             let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let served = tokio.and_then(|tokio| {
-                tokio.block_on(race(admit(socket, tls, unidentified, &sender), async {
+                tokio.block_on(race(admit(socket, callers, unidentified, &sender), async {
                     sender.closed().await;
                     Ok(())
                 }))
@@ -152,7 +170,7 @@ fn identify(public_key: &[u8], host: IpAddr) -> ClientId {
 
 async fn admit(
     socket: std::net::TcpListener,
-    tls: Option<Tls>,
+    callers: Callers,
     mut unidentified: Unidentified,
     admitted: &mpsc::Sender<(Admitted, IpAddr)>,
 ) -> io::Result<()> {
@@ -167,7 +185,7 @@ async fn admit(
             }
         };
         let (line, admitted) = (unidentified.make_room(peer.ip()), admitted.clone());
-        let handshake = handshake(stream, tls.clone(), line.turns.clone());
+        let handshake = handshake(stream, callers.clone(), line.turns.clone());
         let task = tokio::spawn(async move {
             let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
@@ -181,14 +199,25 @@ async fn admit(
 
 async fn handshake(
     mut stream: TcpStream,
-    tls: Option<Tls>,
+    callers: Callers,
     turns: Arc<Turns>,
 ) -> io::Result<Admitted> {
+    let tls = match callers {
+        Callers::Certified(tls) => Some(tls),
+        Callers::OwnUser if !is_from_own_user(&stream)? => return Err(refuse_user(stream).await),
+        Callers::OwnUser | Callers::Anybody => None,
+    };
     exchange_openings(&mut stream, tls.as_ref()).await?;
     let Some(tls) = tls else { return Ok(Admitted::Plain(Stream::new(stream))) };
     turns.take(&stream).await?;
     let (stream, trust) = tls.accept(stream).await?;
     Ok(Admitted::Tls(Box::new(stream), trust))
+}
+
+fn is_from_own_user(stream: &TcpStream) -> io::Result<bool> {
+    is_own_users(stream.peer_addr()?, stream.local_addr()?).inspect_err(|error| {
+        tracing::warn!(%error, "cannot tell which user has called: use TLS, or --insecure");
+    })
 }
 
 impl Unidentified {

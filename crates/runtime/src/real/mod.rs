@@ -8,6 +8,7 @@ mod folder;
 mod handshake_turns;
 mod huge_pages;
 mod listener;
+mod local_user;
 mod mover;
 mod names;
 mod open_file;
@@ -36,6 +37,7 @@ use ledgerline_protocol::{
     status::{Cores, CpuQuota, Packets},
 };
 pub use listener::TcpListener;
+pub use local_user::is_own_users;
 use rand::{TryRngCore, rngs::OsRng};
 use rustix::{
     thread::{CpuSet, sched_getaffinity},

@@ -33,6 +33,7 @@ use crate::Socket;
 
 const OPENING_PLAIN: [u8; 8] = *b"ledger:p";
 const OPENING_TLS: [u8; 8] = *b"ledger:t";
+const OPENING_OTHER_USER: [u8; 8] = *b"ledger:u";
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 /// For one address, they begin after 0, 100 and 300 ms.
 const TRIES_MAX: u32 = 3;
@@ -175,8 +176,18 @@ pub(super) async fn exchange_openings(stream: &mut TcpStream, tls: Option<&Tls>)
             super::CERTIFICATE_VARIABLE,
         ))),
         OPENING_PLAIN => Err(refused("it has no certificate, and this process requires TLS")),
+        OPENING_OTHER_USER => Err(refused(
+            "without TLS it admits only its own user and root: use TLS, or start it with --insecure",
+        )),
         _ => Err(refused("it does not speak Ledgerline's protocol: check the cluster file")),
     }
+}
+
+pub(super) async fn refuse_user(mut stream: TcpStream) -> io::Error {
+    _ = stream.write_all(&OPENING_OTHER_USER).await;
+    // To close with the caller's opening unread would reset the connection.
+    _ = stream.read_exact(&mut [0; 8]).await;
+    refused("the caller is another user")
 }
 
 #[cfg(test)]

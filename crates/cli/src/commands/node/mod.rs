@@ -83,7 +83,7 @@ pub struct Node {
     /// The most cores to use for the node's roles and sockets [default: all that the process may use]
     #[arg(long, env = "LEDGERLINE_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Listen beyond loopback without TLS. Whoever reaches the port can then do anything
+    /// Without TLS, admit other users, and listen beyond loopback. Whoever reaches the port can then do anything
     #[arg(long)]
     insecure: bool,
     /// Refuse client certificates that name no tenant. Give it to every node
@@ -198,7 +198,12 @@ impl Node {
         }
         resources::keep_to_tls(&self.data_dir, tls.is_some())?;
         tokio::spawn(heap::follow_load(runtime.clone(), memory.as_u64()));
-        let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
+        let is_open_to_all = tls.is_none() && self.insecure;
+        let bind = || match tls.is_some() || is_open_to_all {
+            true => TcpListener::bind(listen, tls.clone()),
+            false => TcpListener::bind_for_own_user(listen),
+        };
+        let listener = resources::bind(listen, bind).await?;
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
         let stores = NativeEngine::new(folder, engine_bytes, reserve)
@@ -217,7 +222,7 @@ impl Node {
             stores: Rc::new(stores),
             object_stores: Arc::new(RealStores::HASTY),
         };
-        tokio::spawn(warn_once_started(handle.clone(), tls.is_some(), memory));
+        tokio::spawn(warn_once_started(handle.clone(), is_open_to_all, memory));
         if let Some(address) = self.metrics {
             // The console must work when this node is the only one that is left.
             let mut cluster = cluster.clone();
@@ -346,9 +351,9 @@ async fn check_seeds(rpc: &Rpc, cluster: &ClusterFile) -> Result<()> {
 }
 
 /// A node that cannot start says only why.
-async fn warn_once_started(handle: NodeHandle, has_tls: bool, memory: ByteSize) {
+async fn warn_once_started(handle: NodeHandle, is_open_to_all: bool, memory: ByteSize) {
     handle.observe().await;
-    if !has_tls {
+    if is_open_to_all {
         tracing::warn!("running without TLS: whoever reaches this node's port can do anything");
     }
     resources::warn_if_open_files_are_few();

@@ -183,6 +183,10 @@ impl Forwarder {
                 Err(error) => return Err(error),
             };
             let ends = (from, listener.local_addr()?);
+            // The node would take any caller for the forwarder's user.
+            if from.ip().is_loopback() && !ledgerline_runtime::real::is_own_users(from, ends.1)? {
+                continue;
+            }
             let mut connection = Connection::open(caller, ends, *node, now, self.one_way)?;
             connection.set_loss(&self.losses)?;
             let entry = self.connections.vacant_entry();
