@@ -13,7 +13,9 @@
 **Cost.** With tenants, such a `detach` takes about five seconds more. The stopped site then fails over only with `--force`, and attaching it again makes the primary's versions leap. A site whose upgrade is not finalized cannot stop.
 
 **Why the rest stays.** A standby that has heard nothing is in the same state whether its primary was lost at once, or first detached it and revoked a tenant. So whatever it does in one case it does in the other, and to suspend tenants at every failover would lock them out when they need it most.
-The primary could only refuse, for good, to detach a standby that is gone or to confirm a revocation afterwards. A witness tells the two cases apart. Without one, the operator vouches for it at `failover`.
+So the primary refuses to confirm: it keeps a record of such a site (`client/src/admin/standby/unsuspended.rs`). Each later `tenant revoke`, `set` and `confirm` tries to suspend it, and fails if it cannot, until `standby forget-detached`.
+The record is written just after the detachment, and is not mirrored to a later standby. A witness tells the two cases apart. Without one, the operator vouches for it at `failover`.
 
 **Test.** `a_standby_that_gets_nothing_is_suspended_by_the_command_that_detaches_it` and `a_standby_that_hears_later_of_its_detachment_suspends_its_tenants` failed before. The mutant is `tenant-outlives-detachment`.
+For the record there are `a_primary_remembers_a_site_that_was_detached_out_of_reach_until_it_has_suspended_it` and `tenant-detached-site-forgotten`.
 `a_standby_that_never_heard_of_its_detachment_undoes_no_revocation` is expected to fail.

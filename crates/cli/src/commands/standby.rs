@@ -62,6 +62,11 @@ pub enum Standby {
         #[arg(long)]
         force: bool,
     },
+    /// Say that the sites which were detached while out of reach are off for good, so that revocations no longer wait for them
+    ForgetDetached {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
     /// Give this site new addresses for the other site, or for the witness
     Readdress {
         #[command(flatten)]
@@ -123,6 +128,10 @@ impl Standby {
                          it until you attach it again, or detach it there too."
                     ),
                 }?)
+            }
+            Self::ForgetDetached { cluster } => {
+                open(&cluster)?.1.forget_detached_sites().await?;
+                Ok(say!("Revocations no longer wait for any detached site.")?)
             }
             Self::Readdress { cluster, file } => {
                 open(&cluster)?.1.readdress(remote(&file)?).await?;

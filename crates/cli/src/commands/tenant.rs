@@ -176,12 +176,15 @@ async fn confirm_end_of_old_rights(cluster: &Cluster, version: Version) -> Resul
     tokio::join!(confirm(cluster, version), tokio::time::sleep(LEASE)).0?;
     let site = cluster.status().await?.configuration.site;
     let Some(site) = site.filter(|it| it.is_primary()) else { return Ok(true) };
-    if site.peer.is_none() {
-        note("A site that was out of reach when it was detached keeps the old rights.");
-        return Ok(true);
-    }
     let admin = SiteAdmin::new(cluster.database.runtime(), (&cluster.file).into());
-    if admin.peer_confirms_tenants(&site, version).await {
+    if let Some(detached) = admin.suspend_detached_sites().await?.first() {
+        anyhow::bail!(
+            "the rights are in force at this site, but {detached} has been out of reach since it was \
+             detached, and keeps the old ones. Bring it within reach and run `ledgerline tenant \
+             confirm`. If it is off for good, run `ledgerline standby forget-detached`"
+        );
+    }
+    if site.peer.is_none() || admin.peer_confirms_tenants(&site, version).await {
         return Ok(true);
     }
     ensure!(

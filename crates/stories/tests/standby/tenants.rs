@@ -135,6 +135,29 @@ fn a_standby_that_never_heard_of_its_detachment_undoes_no_revocation() {
 }
 
 #[test]
+fn a_primary_remembers_a_site_that_was_detached_out_of_reach_until_it_has_suspended_it() {
+    for is_off_for_good in [false, true] {
+        stage_at_length(scenario(), async move |cluster, _| {
+            let sites = Sites::start(cluster, false).await;
+            attach_with_tenants(&sites).await;
+            let admin = sites.admin(0);
+            sites.cut_power(1);
+            assert_eq!(admin.detach(false).await.unwrap(), Detached::WithOldRights);
+            assert_eq!(admin.suspend_detached_sites().await.unwrap().len(), 1);
+            if is_off_for_good {
+                admin.forget_detached_sites().await.unwrap();
+                return assert_eq!(admin.suspend_detached_sites().await.unwrap(), []);
+            }
+            cluster.network.cut(&sites.between_nodes());
+            sites.restore_power(1);
+            sites.sleep(10 * SECOND).await;
+            assert_eq!(admin.suspend_detached_sites().await.unwrap(), []);
+            assert_revocation_lasts(&sites).await;
+        });
+    }
+}
+
+#[test]
 fn a_site_that_is_seeded_again_ties_its_tenants_to_its_history() {
     stage_at_length(scenario(), async |cluster, _| {
         let sites = Sites::start(cluster, false).await;

@@ -3,6 +3,7 @@
 //! Each step is one change at one site, so a command that is interrupted can be given again.
 
 mod promotion;
+mod unsuspended;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -317,11 +318,10 @@ impl SiteAdmin {
         self.release_witness(&site).await.or_else(|why| is_forced.then_some(()).ok_or(why))?;
         let is_safe = self.suspend_tenants_of_peer(&site).await;
         self.change(SiteChange::Detach { attachment: site.attachment }, CHANGE_TIMEOUT).await?;
-        let release = async |tx: Transaction| {
-            tx.clear(holds::key(holds::STANDBY));
-            Ok(())
-        };
-        self.database().run(release).await.or_else(|error| refuse(error.to_string()))?;
+        self.write(|tx| tx.clear(holds::key(holds::STANDBY))).await?;
+        if !is_safe {
+            self.note_unsuspended_peer(&site).await?;
+        }
         Ok(if is_safe { Detached::Cleanly } else { Detached::WithOldRights })
     }
 
