@@ -46,7 +46,7 @@ The label and the twin files stay, since they also say whose a log and a registe
 Stores of 3cd6cf4 and 7f152596 have no header. At its first start a node writes one into each, unless a file `owner-…` names another node. The live store comes last, then the owner file is removed, and then the identity
 and [the label](bugs/upgraded-twice.md) note that it is done. So a power cut leaves evidence that is judged alike at the next start. On a full disk the stores are served without a header, and it is tried again every second.
 
-In a cluster that has had more than one founding, an adopted header names none, and the store is compared with the logs once more. If a recovery was ever forced there, the stores report no position until then.
+An adopted header names no founding, and the store is compared with the logs once more. One that they never bear out is [not erased](bugs/upgrade-adopts-foreign-store.md). If a recovery was ever forced there, the stores report no position until then.
 So for the one recovery that follows the upgrade, they are no witnesses that the logs have gone back. Reading the `inherited-…` files would have closed that, at the price of keeping their rules.
 
 Later, a store without a header has come from elsewhere, or has lost both copies of it. An operator can vouch for it with the file `storage/owner-this-node`. It is then adopted, and compared with the logs.

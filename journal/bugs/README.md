@@ -57,7 +57,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [survivable-counts-shared-host](survivable-counts-shared-host.md) | Virtual machines on one host or network disk count as separate machines, unless they are given one `--machine` | a limit |
 | [thousand-processes-miss](thousand-processes-miss.md) | 1,000 processes on one machine did 4,200 of 5,000 saves a second, and took 71 s to restart | open |
 | [undialling-proxy-causes-recovery](undialling-proxy-causes-recovery.md) | A proxy that could open no new connection caused a recovery at its first large payload | fixed |
-| [upgrade-adopts-foreign-store](upgrade-adopts-foreign-store.md) | At the upgrade from protocol 9 or 10, a node takes any store without a header in its folder for its own, and may serve or erase it | open |
+| [upgrade-adopts-foreign-store](upgrade-adopts-foreign-store.md) | At the upgrade from protocol 9 or 10, a node takes any store without a header in its folder for its own, and could erase it | fixed |
 | [upgrade-loses-rollback-witness](upgrade-loses-rollback-witness.md) | In a cluster whose recovery was ever forced, logs that go back in time during the upgrade from protocol 9 or 10 are not noticed | open |
 | [upgrades-break-old-programs](upgrades-break-old-programs.md) | Some steps between releases need a full stop, or a change to programs and scripts | open |
 | [versionstamps-go-back-after-force](versionstamps-go-back-after-force.md) | If the dropped history had leapt by over nine years, versionstamps after `force-recover` can be lower than dropped ones | a limit |

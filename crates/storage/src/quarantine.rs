@@ -209,7 +209,8 @@ impl Quarantine {
             if engines.iter().any(|it| it.founding() != self.host.rpc.founding()) {
                 self.settle(Version(0)).await;
             }
-            self.released().await
+            // An adopted store that the logs have never borne out may be another cluster's.
+            self.released().await.filter(|_| engines.iter().all(|it| it.founding().is_some()))
         };
         race(released, race(self.watch_free_space(), serving)).await
     }

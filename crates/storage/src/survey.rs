@@ -7,7 +7,7 @@ use ledgerline_host::halt::Unreadable;
 use ledgerline_protocol::ClusterState;
 use ledgerline_protocol::stored::FormatError;
 
-use super::header::{Owner, StoreHeader, Stranger, VOUCHER, Verdict, judge};
+use super::header::{Owner, StoreHeader, Stranger, Verdict, judge};
 
 pub const STORE: &str = "a store in the folder `storage`";
 
@@ -42,10 +42,8 @@ impl Survey {
         // The live store is adopted last.
         let is_upgrading = is_upgrading && !matches!(stores[..], [(Place::Live, Ok(Some(_))), ..]);
         let owner = Owner { header: own, cluster_state, owner_files: &owner_files, is_upgrading };
-        // If there has been more than one history, only the logs can tell which a headerless store is of.
-        let has_one_history = cluster_state.is_some_and(|it| it.founding.branches.is_empty())
-            && !owner_files.iter().any(|it| it == VOUCHER);
-        let adopted = StoreHeader { founding: own.founding.filter(|_| has_one_history), ..own };
+        // Only the logs can tell whose history a headerless store is of.
+        let adopted = StoreHeader { founding: None, ..own };
         let mut survey = Self::default();
         for (place, header) in stores {
             let header = match (header, place) {

@@ -388,6 +388,30 @@ fn an_upgraded_node_that_loses_its_identity_adopts_no_store_without_a_header() {
     }
 }
 
+/// The logs no longer reach back to it, so it is taken for an outdated one.
+#[test]
+fn a_foreign_store_that_is_adopted_at_the_upgrade_is_not_erased() {
+    let foreign = disk_of_another_cluster();
+    with_owners_and_spares(async move |cluster, story, owners, _| {
+        let node = &owners[0].nodes[0];
+        for _ in 0..1000 {
+            set_row(&story.operator.database, "yes").await;
+        }
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.take_down(node);
+        label_as_before_the_upgrade(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow_mut().replace_stores(&foreign);
+        node.drive.borrow().remove_headers(&[]);
+        cluster.bring_up(node);
+        assert_never_serves_theirs(cluster, &story.operator.database, node).await;
+        story.heal().await.unwrap();
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.take_down(node);
+        assert!(rows_on(node, "kept").await.contains(&b"theirs".into()), "erased a foreign row");
+    });
+}
+
 /// The node gets room for its headers while it runs, and is not started again before it loses its identity.
 #[test]
 fn a_node_that_was_upgraded_on_a_full_disk_adopts_no_second_store() {
