@@ -89,7 +89,9 @@ impl Operator {
             }
             if self.confirms_starts.get()
                 && self.may_need_help()
-                && waiting_for.as_ref().is_some_and(|text| text.contains(Status::CONFIRM_START))
+                && waiting_for.as_ref().is_some_and(|text| {
+                    text.contains(Status::CONFIRM_START) && self.names_a_bad_disk(text)
+                })
             {
                 let told = admin::confirm_start(self.database.rpc(), &file).await;
                 tracing::info!(waiting_for, ?told, "confirmed a start");
@@ -121,6 +123,14 @@ impl Operator {
         self.last_whole
             .get()
             .is_none_or(|whole| self.cluster.machines_stopped_since(whole) >= COPIES)
+    }
+
+    /// A start with whole disks must need no word.
+    fn names_a_bad_disk(&self, text: &str) -> bool {
+        let has_lost_bytes =
+            |it: &Rc<Machine>| it.nodes.iter().any(|node| node.drive.borrow().has_lost_bytes());
+        let damaged = self.cluster.machines().into_iter().filter(has_lost_bytes);
+        damaged.chain(self.cluster.destroyed_machines()).any(|it| text.contains(it.name.as_str()))
     }
 
     /// Waits for a status that was asked for after this call.

@@ -313,6 +313,7 @@ fn old_disks(rig: &mut Rig, victims: &[usize]) -> Result<()> {
 
 fn flip_bits(rig: &mut Rig, victims: &[usize]) -> Result<()> {
     rig.freeze(victims)?;
+    rig.has_spoiled_a_disk = true;
     for &victim in victims {
         for _ in 0..rig.rng.random_range(1..8) {
             let place = rig.cluster.machines[victim].disk.flip_bit(&mut rig.rng)?;

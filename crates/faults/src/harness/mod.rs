@@ -149,8 +149,16 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         TIME_LIMIT,
     ))?;
 
-    let (status, stopped) = Default::default();
-    let mut rig = Rig { cluster: &mut cluster, recorder: &recorder, runtime, rng, status, stopped };
+    let (status, stopped, has_spoiled_a_disk) = Default::default();
+    let mut rig = Rig {
+        cluster: &mut cluster,
+        recorder: &recorder,
+        runtime,
+        rng,
+        status,
+        stopped,
+        has_spoiled_a_disk,
+    };
     if settings.backup {
         backup::start(&mut rig)?;
     }

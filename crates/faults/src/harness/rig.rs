@@ -58,6 +58,8 @@ pub struct Rig<'a> {
     pub status: Option<Status>,
     /// The machines that have been stopped since then.
     pub stopped: BTreeSet<usize>,
+    /// Whether a disk has been erased, damaged or put back since then. Otherwise a start must need no operator.
+    pub has_spoiled_a_disk: bool,
 }
 
 impl Rig<'_> {
@@ -160,6 +162,7 @@ impl Rig<'_> {
 
     pub fn restore_backups(&mut self, machines: &[usize]) -> Result<()> {
         self.kill(machines);
+        self.has_spoiled_a_disk = true;
         self.note(format!("put the old disks back in {machines:?}"));
         machines
             .iter()
@@ -168,6 +171,7 @@ impl Rig<'_> {
 
     pub fn destroy(&mut self, machines: &[usize]) -> Result<()> {
         self.kill(machines);
+        self.has_spoiled_a_disk = true;
         self.note(format!("erase the disks of {machines:?}"));
         machines.iter().try_for_each(|&machine| self.cluster.machines[machine].disk.erase())
     }
@@ -191,10 +195,10 @@ impl Rig<'_> {
 
     pub fn demand_service(&mut self, promise: Promise, occasion: &str) -> Result<()> {
         let is_over = AtomicBool::new(false);
+        let may_need_help = self.has_spoiled_a_disk && self.stopped.len() >= STOPPED_IN_POWER_CUT;
         let served = std::thread::scope(|scope| {
             scope.spawn(|| {
-                while !is_over.load(Ordering::Relaxed) && self.stopped.len() >= STOPPED_IN_POWER_CUT
-                {
+                while may_need_help && !is_over.load(Ordering::Relaxed) {
                     self.confirm_start_if_asked();
                     sleep(Duration::from_millis(100));
                 }
@@ -254,7 +258,7 @@ impl Rig<'_> {
             self.restart_exited()?;
             self.status = self.cluster.status().filter(|status| self.is_whole(status));
             if self.status.is_some() {
-                self.stopped.clear();
+                (self.stopped, self.has_spoiled_a_disk) = Default::default();
                 return Ok(());
             }
             sleep(Duration::from_millis(200));

@@ -75,6 +75,7 @@ pub struct Drive {
     engine: ModelDisk,
     cold_chance: f64,
     has_had_trouble: Cell<bool>,
+    has_lost_bytes: Cell<bool>,
 }
 
 #[derive(Clone)]
@@ -136,6 +137,7 @@ impl Drive {
             engine: ModelDisk::new(),
             cold_chance,
             has_had_trouble: false.into(),
+            has_lost_bytes: false.into(),
         }
     }
 
@@ -193,6 +195,11 @@ impl Drive {
         self.has_had_trouble.get() || self.engine.has_been_harmed()
     }
 
+    /// Whether any synced file, apart from the engine's, may ever have been removed, damaged or put back.
+    pub fn has_lost_bytes(&self) -> bool {
+        self.has_lost_bytes.get()
+    }
+
     pub fn saved_snapshots(&self) -> Vec<ModelDisk> {
         self.engine.saved_snapshots()
     }
@@ -206,6 +213,7 @@ impl Drive {
 
     /// Only while no process has the drive mounted.
     pub fn restore(&mut self, image: &DiskImage) {
+        self.has_lost_bytes.set(true);
         let copy =
             |(name, file): (&String, &Vec<u8>)| (name.clone(), Arc::new(file.clone().into()));
         self.folder.0.lock().files = image.files.iter().map(copy).collect();
@@ -230,10 +238,12 @@ impl Drive {
     }
 
     pub fn remove_files(&self, prefix: &str) {
+        self.has_lost_bytes.set(true);
         self.folder.0.lock().files.retain(|name, _| !name.starts_with(prefix));
     }
 
     pub fn rename_file(&self, from: &str, to: &str) {
+        self.has_lost_bytes.set(true);
         let files = &mut self.folder.0.lock().files;
         let file = files.remove(from).expect("the file is there");
         files.insert(to.into(), file);
@@ -248,6 +258,7 @@ impl Drive {
     }
 
     pub fn flip_bit(&self) {
+        self.has_lost_bytes.set(true);
         let State { rng, files, flips, .. } = &mut *self.folder.0.lock();
         let written = files.iter().filter(|(_, file)| !file.lock().is_empty());
         let Some((name, file)) = rng.pick_any(written) else { return };
@@ -262,17 +273,20 @@ impl Drive {
     }
 
     pub fn fail_reads(&self, fails_reads: bool) {
+        self.has_lost_bytes.set(true);
         self.folder.0.lock().fails_reads = fails_reads;
     }
 
     /// Makes a sector unreadable, in each file whose name begins with `prefix`.
     pub fn spoil_sector(&self, prefix: &str, offset: usize) {
+        self.has_lost_bytes.set(true);
         let State { files, bad_sectors, .. } = &mut *self.folder.0.lock();
         let named = files.iter().filter(|(name, _)| name.starts_with(prefix));
         bad_sectors.extend(named.map(|(_, file)| (file.clone(), offset)));
     }
 
     pub fn spoil_some_sectors(&self) {
+        self.has_lost_bytes.set(true);
         let State { rng, files, bad_sectors, .. } = &mut *self.folder.0.lock();
         for file in (0..rng.pick(&[1, 3, 10])).filter_map(|_| rng.pick_any(files.values())) {
             bad_sectors.push((file.clone(), rng.below(file.lock().len().max(1))));
@@ -285,6 +299,7 @@ impl Drive {
 
     /// Flips many bits in some files, anywhere or near their ends.
     pub fn rot(&self) {
+        self.has_lost_bytes.set(true);
         let state = &mut *self.folder.0.lock();
         for _ in 0..state.rng.pick(&[1, 1, 3, 10]) {
             let Some(name) = state.pick_file() else { continue };
@@ -303,6 +318,7 @@ impl Drive {
 
     /// Cuts a file short, or removes it. Only while no process has the drive mounted.
     pub fn cut_file(&self) {
+        self.has_lost_bytes.set(true);
         let state = &mut *self.folder.0.lock();
         let Some(name) = state.pick_file() else { return };
         tracing::info!(name, "cut a file");
@@ -323,6 +339,7 @@ impl Drive {
 
     /// Undoes some of the last few writes, although they were synced.
     pub fn lose_writes(&self) {
+        self.has_lost_bytes.set(true);
         let State { rng, overwritten, .. } = &mut *self.folder.0.lock();
         let (count, share) = (rng.pick(&[1, 1, 2, 3, 8, 32]), rng.pick(&[1.0, 1.0, 0.5]));
         for (file, at, old) in overwritten.drain(..).rev().take(count).filter(|_| rng.chance(share))
