@@ -79,6 +79,7 @@ pub struct World {
     shards: Vec<(Key, [usize; 3])>,
     ordinal: u64,
     proxies: Vec<usize>,
+    dismissed: Vec<usize>,
 }
 
 #[derive(Clone)]
@@ -127,6 +128,14 @@ impl FakeCluster {
     pub fn recover(&self, proxies: &[usize]) {
         self.world
             .update(|world| (world.ordinal, world.proxies) = (world.ordinal + 1, proxies.into()));
+    }
+
+    /// The generation goes on, and the proxy stays as well as it was.
+    pub fn dismiss(&self, proxy: usize) {
+        self.world.update(|world| {
+            world.proxies.retain(|it| *it != proxy);
+            world.dismissed.push(proxy);
+        });
     }
 
     pub fn place(&self, shards: &[(&[u8], [usize; 3])]) {
@@ -185,9 +194,9 @@ impl FakeCluster {
         let mut told = 0;
         let follow = async {
             loop {
-                let has_news = |w: &World| w.ordinal > told && w.health[node] != Health::Frozen;
+                let has_news = |w: &World| w.revision() > told && w.health[node] != Health::Frozen;
                 let view = self.world.wait_for(|world| has_news(world).then(|| world.view())).await;
-                told = view.cluster_state.ordinal();
+                told = view.cluster_state.revision;
                 _ = feed.send(&view).await;
             }
         };
@@ -317,6 +326,10 @@ impl World {
         Ok(request.attempts.into_iter().map(resolve).collect())
     }
 
+    fn revision(&self) -> u64 {
+        self.ordinal + self.dismissed.len() as u64
+    }
+
     fn view(&self) -> View {
         let logs = LogSet {
             generation: GenerationId { ordinal: self.ordinal, attempt: 0 },
@@ -331,7 +344,7 @@ impl World {
             runs: Vec::new(),
             recovered_at_micros: 0,
             shared_zones: Default::default(),
-            revision: self.ordinal,
+            revision: self.revision(),
             cluster_version: ledgerline_protocol::codec::PROTOCOL_VERSION,
             coordinators: Coordinators {
                 epoch: 0,
@@ -351,7 +364,7 @@ impl World {
                     process: process(0),
                 }],
                 logs,
-                dismissed: Vec::new(),
+                dismissed: self.dismissed.iter().copied().map(process).collect(),
             }),
         };
         View {
