@@ -7,8 +7,9 @@
 //! Besides, a history has a few [`Trouble`]s.
 //!
 //! [`state`] has the steps, and [`promises`] what must hold after them. [`tests`] goes through every history of a few
-//! transactions, and [`random`] through some of very many.
+//! transactions, and [`random`] through some of very many. [`look`] adds the resolving of a commit in doubt.
 
+mod look;
 mod promises;
 mod random;
 mod state;

@@ -81,7 +81,7 @@ fn parts_and_reader() -> Pipeline {
     ])
 }
 
-fn fenced_attempt() -> Pipeline {
+pub(super) fn fenced_attempt() -> Pipeline {
     case([&[attempt(1, &[], &[Key(b"u")])], &[fence(1)]])
 }
 
@@ -112,7 +112,7 @@ impl Pipeline {
         Self { checks_max: 2, ..self }
     }
 
-    fn with(self, troubles: &[Trouble]) -> Self {
+    pub(super) fn with(self, troubles: &[Trouble]) -> Self {
         Self { troubles: troubles.into(), troubles_max: troubles.len(), ..self }
     }
 
