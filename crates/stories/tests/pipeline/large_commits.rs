@@ -17,6 +17,7 @@ use ledgerline_runtime::race;
 
 use ledgerline_sim::{
     cluster::Cluster,
+    faults::Misbehaviour,
     run::run,
     scenario::Scenario,
     story::Story,
@@ -164,7 +165,7 @@ fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
             Vec::from_iter(logs.flat_map(|from| proxies.iter().map(move |&to| Link { from, to })));
 
         // 1 and its chunks make about 15 MB of traffic, and its delivery 9 more. The proxies
-        // then hear at one moment that the logs hold both the delivery and 3.
+        // then hear that the logs hold the delivery and 3, and the sequencer wakes to both orders.
         cluster.network.slow_down(&links, SECOND / 50);
         let delivery_is_on_its_way = cluster.network.bytes_sent() + 18_000_000;
         let mut commits = vec![send(0, 0, 0, 0), send(0, 1, 947, 66_000)];
@@ -175,7 +176,12 @@ fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
         commits.extend([send(0, 2, 200, 0), send(1, 3, 1000, 0)]);
         cluster.sleep(SECOND / 10).await;
         cluster.network.speed_up(&links, SECOND / 50);
-        cluster.network.heal(&links);
+        let sequencer = cluster.machine_at(&generation.sequencer.address).unwrap();
+        let heard = async {
+            cluster.network.heal(&links);
+            cluster.sleep(SECOND / 3).await;
+        };
+        Misbehaviour::Pause.during(cluster, &sequencer, heard).await;
 
         let outcomes = join_all(commits).await;
         let versions = Vec::from_iter(outcomes.iter().map(|outcome| match outcome {
