@@ -83,6 +83,8 @@ pub(crate) struct Known {
     pub notices: Vec<(Version, RestoreNotice)>,
     /// For a tenant, the ranges whose notices it was shown.
     pub readable: Option<Vec<KeyRange>>,
+    /// The read version of the last transaction that set out to renew the lease.
+    pub renewal: Version,
 }
 
 impl Known {

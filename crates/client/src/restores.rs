@@ -6,6 +6,9 @@
 //! Reading those in every transaction would make one shard hot. So a client trusts what it has read
 //! for [`Restores::LEASE_VERSIONS`], and a restore waits as long between its first notice and its first row.
 //! Until then the range is empty, so a client that has not heard yet finds nothing to act on.
+//!
+//! One transaction renews the lease before it ends. Otherwise all that ran during that read would make it too, and the
+//! slower the shard was, the more of them would.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -23,6 +26,10 @@ use crate::{
 const NOTICES: KeyRange = RESTORE_NOTICES;
 const FORMAT: u8 = 1;
 const LEASE_POLL_EVERY: Duration = Duration::from_millis(50);
+/// A lease of this age is renewed.
+const RENEW_AFTER_VERSIONS: u64 = Restores::LEASE_VERSIONS * 3 / 5;
+/// A renewal may be slow, or be dropped with its transaction. So another begins after this long.
+const RENEW_AGAIN_VERSIONS: u64 = Restores::LEASE_VERSIONS / 10;
 
 type Rows = Vec<(Key, Value)>;
 
@@ -103,12 +110,13 @@ impl Restores {
         let mut has_read = false;
         loop {
             let after = {
-                let known = self.0.lock();
+                let known = &mut *self.0.lock();
+                let renews = !has_read && known.begin_renewal(at);
                 let is_fresh = |through: Version| match known.continuity(range, since, at) {
                     Continuity::Restoring if at > through => None,
                     continuity => (at < through.plus(Self::LEASE_VERSIONS)).then_some(continuity),
                 };
-                match known.through.and_then(is_fresh) {
+                match known.through.filter(|_| !renews).and_then(is_fresh) {
                     Some(continuity) if known.is_readable(range) => {
                         return Ok((continuity, known.last_notice(range, at)));
                     }
@@ -150,6 +158,18 @@ impl Restores {
             *known = Known::default();
         }
         view
+    }
+}
+
+impl Known {
+    /// Whether the transaction at `at` is the one to renew the lease.
+    fn begin_renewal(&mut self, at: Version) -> bool {
+        let is_due = self.through.is_some_and(|through| at >= through.plus(RENEW_AFTER_VERSIONS))
+            && at >= self.renewal.plus(RENEW_AGAIN_VERSIONS);
+        if is_due {
+            self.renewal = at;
+        }
+        is_due
     }
 }
 
@@ -241,5 +261,44 @@ impl Transaction {
             history.0 = Continuity::Rewound;
         }
         Ok(history)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, collections::VecDeque};
+
+    use futures::{FutureExt, future::poll_immediate};
+    use ledgerline_runtime::yield_now;
+
+    use super::*;
+
+    /// How many of 5,000 transactions, a millisecond apart, read the notices if that takes so long.
+    fn readers(read_millis: usize) -> usize {
+        let (restores, reads) = (Restores::default(), Cell::new(0));
+        let read = async |_| {
+            reads.update(|it| it + 1);
+            yield_now().await;
+            Ok::<_, Error>(Vec::new())
+        };
+        restores.learn(Vec::new(), None, Version(0));
+        let (range, mut running) = (KeyRange::USER, VecDeque::new());
+        for at in (0..5000).map(|millis| Version(millis * 1000)) {
+            let mut check = Box::pin(restores.continuity(&range, Version(0), at, read));
+            let is_done = poll_immediate(&mut check).now_or_never().flatten().is_some();
+            running.push_back((!is_done).then_some(check));
+            if running.len() > read_millis
+                && let Some(check) = running.pop_front().flatten()
+            {
+                assert!(matches!(check.now_or_never(), Some(Ok(Continuity::Unbroken))));
+            }
+        }
+        reads.get()
+    }
+
+    #[test]
+    fn a_busy_client_reads_the_notices_a_few_times_a_second() {
+        assert_eq!(readers(20), 16);
+        assert!(readers(150) < 100);
     }
 }
