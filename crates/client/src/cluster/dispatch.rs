@@ -10,6 +10,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures::{
@@ -19,9 +20,10 @@ use futures::{
 };
 use ledgerline_protocol::messages::storage::{Get, ReadError, Scan};
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Instant, probe, race};
+use ledgerline_runtime::{Instant, probe, provoke, race};
 
 use super::{
+    gathering::{Gathering, patience},
     hedge::{self, Deadline, Flight, Miss, worst_first},
     locations::Team,
     read_queue::{Read, ReadInFlight, Reads},
@@ -29,6 +31,14 @@ use super::{
     request::{Request, Versioned},
     storage::{HEDGE, HEDGE_RENEWALS, Prefer, Storage, Tried},
 };
+
+/// A read whose replica has been chosen.
+struct Routed<R: Request> {
+    read: Read<R>,
+    team: Arc<Team>,
+    replica: usize,
+    hedge_after: Option<Duration>,
+}
 
 /// A read that one replica has been asked for.
 struct FirstTry<'a, R: Request> {
@@ -46,6 +56,7 @@ struct Awaited<'a, R: Request>(Option<FirstTry<'a, R>>);
 /// The reads of one kind that are under way.
 struct Lane<'a, R: Request> {
     storage: &'a Storage,
+    gathering: Gathering<Routed<R>>,
     first_tries: FuturesUnordered<Awaited<'a, R>>,
     /// Early reads that storage has answered, in order of that.
     unproven: Vec<(Read<R>, Arc<Team>, R::Found)>,
@@ -59,15 +70,31 @@ pub(super) async fn send_reads(storage: &Storage) {
     let (mut gets, mut scans) = (Lane::<Get>::new(storage), Lane::<Scan>::new(storage));
     let (runtime, mut queued) = (storage.runtime(), Reads::default());
     let mut timer: Option<BoxFuture<'static, ()>> = None;
+    let mut departure: Option<(Instant, BoxFuture<'static, ()>)> = None;
     poll_fn(|cx| {
         let now = runtime.now();
         storage.queue().take(&mut queued, cx);
-        gets.send(&mut queued.gets, now);
-        scans.send(&mut queued.scans, now);
+        let is_busy = gets.is_busy() || scans.is_busy();
+        gets.send(&mut queued.gets, now, is_busy);
+        scans.send(&mut queued.scans, now, is_busy);
+        // Either kind takes the other along.
+        gets.send_gathered(now);
+        if scans.send_gathered(now) {
+            gets.send_gathered(now);
+        }
         gets.poll_replies(now, cx);
         scans.poll_replies(now, cx);
-        gets.settle_early(now, cx);
-        scans.settle_early(now, cx);
+        gets.settle_early(now, is_busy, cx);
+        scans.settle_early(now, is_busy, cx);
+        let due = gets.gathering.next_due().into_iter().chain(scans.gathering.next_due()).min();
+        departure.take_if(|(at, _)| due.is_none_or(|due| due < *at) || *at <= now);
+        if let Some(due) = due {
+            let (_, sleep) = departure.get_or_insert_with(|| (due, runtime.sleep(due - now)));
+            if sleep.poll_unpin(cx).is_ready() {
+                departure = None;
+                cx.waker().wake_by_ref();
+            }
+        }
         loop {
             if gets.first_tries.is_empty() && scans.first_tries.is_empty() {
                 timer = None;
@@ -94,6 +121,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
     fn new(storage: &'a Storage) -> Self {
         Self {
             storage,
+            gathering: Gathering::new(),
             first_tries: FuturesUnordered::new(),
             unproven: Vec::new(),
             retries: FuturesUnordered::new(),
@@ -101,8 +129,14 @@ impl<'a, R: Versioned> Lane<'a, R> {
         }
     }
 
-    fn send(&mut self, reads: &mut Vec<Read<R>>, now: Instant) {
-        let locations = self.storage.locations();
+    fn is_busy(&self) -> bool {
+        !self.first_tries.is_empty() || !self.unproven.is_empty()
+    }
+
+    /// Reads may wait for company only if the client `is_busy` with others.
+    fn send(&mut self, reads: &mut Vec<Read<R>>, now: Instant, is_busy: bool) {
+        let (locations, version_latency) =
+            (self.storage.locations(), self.storage.queue().version_latency());
         // A transaction's reads follow each other, and are mostly of one shard.
         let mut last: Option<Arc<Team>> = None;
         for read in reads.drain(..) {
@@ -115,14 +149,38 @@ impl<'a, R: Versioned> Lane<'a, R> {
                 continue;
             };
             let mut ranked = worst_first(&team.servers, locations.home(&team, position), now);
-            let (_, best) = ranked.pop().expect("a team has a server");
-            let flight = Flight::send(&team.servers, best, &*read.request.within(&team.range), now);
-            let hedge = ranked.last().map(|(next, _)| {
-                Deadline::new(now, HEDGE + hedge::delay_before(next), HEDGE_RENEWALS)
-            });
-            let _counted = self.storage.queue().begin_read();
-            self.first_tries.push(Awaited(Some(FirstTry { read, team, flight, hedge, _counted })));
+            let (best, replica) = ranked.pop().expect("a team has a server");
+            let hedge_after = ranked.last().map(|(next, _)| HEDGE + hedge::delay_before(next));
+            let patience = patience(read.early.is_some(), version_latency, best.latency)
+                .filter(|_| is_busy && read.is_first)
+                .or_else(|| provoke("client: let any read wait for company").then_some(HEDGE));
+            let server = &team.servers[replica];
+            let gathers =
+                patience.filter(|&it| server.gather(now, it)).map(|it| (server.clone(), it));
+            let routed = Routed { read, team, replica, hedge_after };
+            match gathers {
+                Some((server, patience)) => self.gathering.add(server, now + patience, routed),
+                None => self.launch(routed, now),
+            }
         }
+    }
+
+    /// Returns whether any were due.
+    fn send_gathered(&mut self, now: Instant) -> bool {
+        let has_version = |Routed { read, .. }: &Routed<R>| {
+            read.early.as_ref().is_some_and(|early| early.answer.peek().is_some())
+        };
+        let due = self.gathering.take_due(now, has_version);
+        let any = !due.is_empty();
+        due.into_iter().for_each(|routed| self.launch(routed, now));
+        any
+    }
+
+    fn launch(&mut self, Routed { read, team, replica, hedge_after }: Routed<R>, now: Instant) {
+        let flight = Flight::send(&team.servers, replica, &*read.request.within(&team.range), now);
+        let hedge = hedge_after.map(|wait| Deadline::new(now, wait, HEDGE_RENEWALS));
+        let _counted = self.storage.queue().begin_read();
+        self.first_tries.push(Awaited(Some(FirstTry { read, team, flight, hedge, _counted })));
     }
 
     fn poll_replies(&mut self, now: Instant, cx: &mut Context<'_>) {
@@ -159,7 +217,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
     }
 
     /// Hands out, or sends again, the early reads whose read versions have come.
-    fn settle_early(&mut self, now: Instant, cx: &mut Context<'_>) {
+    fn settle_early(&mut self, now: Instant, is_busy: bool, cx: &mut Context<'_>) {
         let mut refuted = Vec::new();
         let has_version = |read: &Read<R>| read.early.iter().all(|it| it.answer.peek().is_some());
         for (mut read, team, found) in self.unproven.extract_if(.., |it| has_version(&it.0)) {
@@ -179,7 +237,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
         }
         self.delivery.send();
         if !refuted.is_empty() {
-            self.send(&mut refuted, now);
+            self.send(&mut refuted, now, is_busy);
             // They must be polled once, to be woken by their replies.
             cx.waker().wake_by_ref();
         }
@@ -206,8 +264,8 @@ impl<'a, R: Versioned> Lane<'a, R> {
         next
     }
 
-    fn retry(&mut self, Read { mut request, reply, early }: Read<R>, mut tried: Option<Tried<R>>) {
-        let storage = self.storage;
+    fn retry(&mut self, read: Read<R>, mut tried: Option<Tried<R>>) {
+        let (storage, Read { mut request, reply, early, .. }) = (self.storage, read);
         self.retries.push(Box::pin(async move {
             let reading = async {
                 if let Some(early) = early {

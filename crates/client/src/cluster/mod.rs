@@ -18,7 +18,7 @@
 //! | `commits` | the commits in doubt |
 //! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
 //! | `watches` | the watches that wait, of which equal ones share a request |
-//! | `dispatch` | the reads in flight |
+//! | `dispatch` | the reads in flight, and those that are `gathering` for a packet |
 
 mod any_node;
 mod commits;
@@ -26,6 +26,7 @@ mod confirmations;
 mod departures;
 mod dispatch;
 mod early_reads;
+mod gathering;
 mod hedge;
 mod links;
 mod locations;

@@ -6,9 +6,10 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, Waker},
+    time::Duration,
 };
 
 use futures::future::poll_fn;
@@ -30,6 +31,21 @@ pub(super) struct Read<R: Request> {
     pub reply: Sender<R::Output>,
     /// Set while the request is at a base, and not at its transaction's read version.
     pub early: Option<Early>,
+    /// It was made before its transaction had a read version.
+    pub is_first: bool,
+}
+
+impl<R: Request> Read<R> {
+    pub fn new(request: R, reply: Sender<R::Output>) -> Self {
+        Self { request, reply, early: None, is_first: false }
+    }
+}
+
+impl<R: Versioned> Read<R> {
+    fn release_at(&mut self, version: Version) {
+        *self.request.version_mut() = version;
+        self.is_first = true;
+    }
 }
 
 #[derive(Default)]
@@ -66,7 +82,7 @@ impl Probing {
                 return false;
             }
             self.ranges.push(range);
-            *read.request.version_mut() = self.base;
+            read.release_at(self.base);
             read.early = Some(Early { answer: answer.clone(), base: self.base, place: self.count });
             self.count += 1;
             true
@@ -78,6 +94,8 @@ impl Probing {
 pub(super) struct ReadQueue {
     queued: Mutex<(Reads, Option<Waker>)>,
     in_flight: AtomicUsize,
+    /// How long read versions take, in microseconds. It falls at once and rises slowly, so few come sooner.
+    version_micros: AtomicU64,
 }
 
 /// Counts a read as in flight until it is dropped.
@@ -95,8 +113,8 @@ impl ReadQueue {
     /// For reads that were made before their version was known. Even with none, it wakes the task
     /// that sends reads, whose early ones may be waiting for that version.
     pub fn add_at(&self, version: Version, mut reads: Reads) {
-        reads.gets.iter_mut().for_each(|read| read.request.version = version);
-        reads.scans.iter_mut().for_each(|read| read.request.version = version);
+        reads.gets.iter_mut().for_each(|read| read.release_at(version));
+        reads.scans.iter_mut().for_each(|read| read.release_at(version));
         self.add(|queued| {
             queued.gets.append(&mut reads.gets);
             queued.scans.append(&mut reads.scans);
@@ -108,6 +126,15 @@ impl ReadQueue {
         let (reads, sender) = &mut *self.queued.lock();
         std::mem::swap(reads, empty);
         sender.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+    }
+
+    pub fn on_version_after(&self, latency: Duration) {
+        let (new, old) = (latency.as_micros() as u64, self.version_micros.load(Relaxed));
+        self.version_micros.store(new.min(old + new.saturating_sub(old) / 16), Relaxed);
+    }
+
+    pub fn version_latency(&self) -> Duration {
+        Duration::from_micros(self.version_micros.load(Relaxed))
     }
 
     pub fn in_flight(&self) -> usize {

@@ -264,6 +264,7 @@ impl ReadVersions {
                 .ask_proxies(HEDGE, priority == Priority::System, request)
                 .map_ok(|it| it.1)
         };
+        let asked = self.runtime().now();
         let answer = self.pipeline.confirmations.read_version(self.runtime(), ask).await;
         let Granted { version, proof, invites, load_percent, .. } = match answer {
             Ok(granted) => granted,
@@ -272,6 +273,9 @@ impl ReadVersions {
         self.load_percent.store(load_percent, Relaxed);
         if priority == Priority::Normal && !invites {
             *self.long_rounds_until.lock() = self.runtime().now() + UNINVITED_FOR;
+        }
+        if priority == Priority::Normal {
+            self.read_queue.on_version_after(self.runtime().now() - asked);
         }
         let places = 0..probes.ranges.iter().count();
         let proven = places.filter(|&place| proof.holds(place, probes.base, version)).count();

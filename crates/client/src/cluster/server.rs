@@ -1,7 +1,10 @@
 //! What a client has learned of one server from its own requests, and which server to ask next.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Poll, Waker},
     time::Duration,
 };
@@ -35,6 +38,8 @@ const AVOID_DOUBLINGS_MAX: u32 = 6;
 pub(super) struct Server {
     pub peer: Peer,
     health: Mutex<Health>,
+    /// Reads are [waiting](super::gathering) to leave with its next request.
+    is_gathering: AtomicBool,
 }
 
 #[derive(Default)]
@@ -89,11 +94,11 @@ impl Rank {
 
 impl Server {
     pub fn new(peer: Peer) -> Arc<Self> {
-        Arc::new(Self { peer, health: Mutex::default() })
+        Arc::new(Self { peer, health: Mutex::default(), is_gathering: false.into() })
     }
 
     pub fn rank(&self, now: Instant) -> Rank {
-        let shares_a_write = self.peer.unsent_bytes() > 0;
+        let shares_a_write = self.is_gathering() || self.peer.unsent_bytes() > 0;
         let health = self.health.lock();
         let halvings =
             (now - health.last_tried).as_millis() as u64 / LATENCY_HALF_LIFE.as_millis() as u64;
@@ -105,6 +110,18 @@ impl Server {
             cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
             latency: health.latency,
         }
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        self.is_gathering.load(Relaxed)
+    }
+
+    /// Whether a read that can wait so long is likely to get company by that. If so, it must join a `Gathering`.
+    pub fn gather(&self, now: Instant, patience: Duration) -> bool {
+        let gathers = self.is_gathering()
+            || now < self.health.lock().last_tried + 4 * patience && self.peer.unsent_bytes() == 0;
+        self.is_gathering.store(gathers, Relaxed);
+        gathers
     }
 
     pub fn set_zone(&self, zone: Option<Zone>) {
@@ -186,6 +203,7 @@ pub(super) struct InFlight {
 
 impl InFlight {
     pub fn begin(server: &Arc<Server>, now: Instant) -> Self {
+        server.is_gathering.store(false, Relaxed);
         let mut health = server.health.lock();
         health.in_flight += 1;
         health.last_tried = now;

@@ -89,7 +89,7 @@ impl Storage {
     /// The read leaves as soon as its version is known, whether or not the result is awaited.
     pub fn get(&self, version: &ReadVersion, key: Key) -> Reply<(Key, Option<Value>)> {
         self.submit(version, |reads, version, reply| {
-            reads.gets.push(Read { request: Get { version, key }, reply, early: None });
+            reads.gets.push(Read::new(Get { version, key }, reply));
         })
     }
 
@@ -105,7 +105,7 @@ impl Storage {
         let bytes_max = bytes.min(SCAN_BYTES_MAX) as u32;
         self.submit(version, move |reads, version, reply| {
             let request = Scan { version, range, reverse, rows_max, bytes_max, is_bulk };
-            reads.scans.push(Read { request, reply, early: None });
+            reads.scans.push(Read::new(request, reply));
         })
     }
 
