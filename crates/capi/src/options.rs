@@ -1,4 +1,4 @@
-//! Every option that FoundationDB's bindings can set, and what we do about it.
+//! Every option that FoundationDB's bindings can set, one of our own, and what we do about it.
 
 use std::ffi::c_int;
 
@@ -68,6 +68,7 @@ pub enum TransactionOption {
     DebugTransactionIdentifier,
     LogTransaction,
     TransactionLoggingEnable,
+    NextRangeReadPrefetch,
 }
 
 #[derive(Clone, Copy)]
@@ -107,6 +108,7 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("TAG", 800, Text, Tag),
         ("AUTO_THROTTLE_TAG", 801, Text, Tag),
         ("BYPASS_UNREADABLE", 1100, Flag, BypassUnreadable),
+        ("NEXT_RANGE_READ_PREFETCH", 9000, Bytes, NextRangeReadPrefetch),
     ],
     refused: &[
         ("INITIALIZE_NEW_DATABASE", 300, Flag),

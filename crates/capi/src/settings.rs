@@ -40,7 +40,10 @@ impl Settings {
             MaxRetryDelay => client.retry_delay_max = Some(milliseconds()?),
             SizeLimit => client.size_limit = integer(value, SIZE_LIMITS)? as usize,
             Tag => client.tag = client.tag.or(Some(ledgerline_client::Tag::new(value))),
-            DebugTransactionIdentifier | TransactionLoggingEnable | LogTransaction => {}
+            DebugTransactionIdentifier
+            | TransactionLoggingEnable
+            | LogTransaction
+            | NextRangeReadPrefetch => {}
             // The options from here on take no value.
             _ if !value.is_empty() => return Err(Code::INVALID_OPTION_VALUE),
             PrioritySystemImmediate => client.priority = Priority::System,

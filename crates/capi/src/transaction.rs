@@ -8,7 +8,8 @@ use std::{
 
 use futures::TryFutureExt;
 use ledgerline_client::{
-    Error, ErrorKind, Key, KeyRange, KeySelector, MutationKind, Pending, Transaction, Version,
+    Error, ErrorKind, Key, KeyRange, KeySelector, MutationKind, Pending, Prefetch, Scan,
+    Transaction, Version,
 };
 use ledgerline_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
@@ -53,6 +54,8 @@ pub struct Session {
     identifier: String,
     progress: Progress,
     stamped_keys: StampedKeys,
+    /// For the next range read.
+    prefetch: Option<Prefetch>,
     /// Below API version 700, a commit forgets its read version. This gives the next one.
     after_commit: Option<Transaction>,
     /// The error of a call that cannot return one. The attempt's later calls return it instead.
@@ -104,6 +107,7 @@ impl Session {
             identifier: String::new(),
             progress: Progress::Unused,
             stamped_keys: StampedKeys::default(),
+            prefetch: None,
             after_commit: None,
             deferred: connection.usable,
             connection,
@@ -168,13 +172,20 @@ impl Session {
         self.attempt = Attempt::new(deadline);
         (self.progress, self.after_commit, self.deferred) =
             (Progress::Unused, None, self.connection.usable);
-        self.stamped_keys = StampedKeys::default();
+        (self.stamped_keys, self.prefetch) = Default::default();
         self.configure(self.settings.for_retry(self.defaults));
     }
 
     /// As in FoundationDB, only an unknown option fails here. A bad value fails later calls.
     pub fn set_option(&mut self, number: c_int, value: &[u8]) -> Result<()> {
         let Some(option) = options::TRANSACTION.find(number)? else { return Ok(()) };
+        if option == TransactionOption::NextRangeReadPrefetch {
+            match Key::copy_from_slice(value).try_into() {
+                Ok(prefetch) => self.prefetch = Some(prefetch),
+                Err(_) => self.deferring(|_| Err(Code::INVALID_OPTION_VALUE)),
+            }
+            return Ok(());
+        }
         self.deferring(|session| {
             if option == TransactionOption::ReadYourWritesDisable
                 && session.progress != Progress::Unused
@@ -294,6 +305,7 @@ impl Session {
     }
 
     pub fn get_range(&mut self, read: RangeRead, snapshot: bool) -> Started {
+        let prefetch = self.prefetch.take();
         if is_special(&read.begin.key) && !api_predates(630) {
             self.deferred?;
             self.attempt.conclude_reads();
@@ -310,7 +322,8 @@ impl Session {
         }
         system_keys::check_read(&self.settings, &read.begin.key)?;
         let offsets = (read.begin.offset, read.end.offset);
-        let page = self.reader(snapshot)?.get_range(read.into_scan());
+        let scan = prefetch.into_iter().fold(read.into_scan(), Scan::prefetch);
+        let page = self.reader(snapshot)?.get_range(scan);
         match offsets {
             (1, 1) => self.start(Tie::Read, Operation::GetRange(page)),
             _ => self.start_read(page, |it| Answer::rows(it.rows, it.more)),

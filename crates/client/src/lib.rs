@@ -61,8 +61,8 @@ pub use error::{BodyError, Error, ErrorKind, Result};
 #[doc(hidden)]
 pub use leaps::{LEAP_MIN, Leaps};
 pub use ledgerline_protocol::{
-    Address, ClusterFile, Key, KeyRange, Mutation, MutationKind, Value, Version, Versionstamp,
-    Zone, key_after,
+    Address, BadPrefetch, ClusterFile, Key, KeyRange, Mutation, MutationKind, Prefetch, Value,
+    Version, Versionstamp, Zone, key_after,
     messages::{
         changes::{Changes, Committed, HoldError},
         proxy::Priority,

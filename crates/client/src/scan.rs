@@ -2,7 +2,7 @@
 
 use std::ops::{Add, Range, Sub};
 
-use crate::{Key, KeyRange, Value, key_after};
+use crate::{Key, KeyRange, Prefetch, Value, key_after};
 
 /// A key given by its place among the stored keys: take the last one below `key` (or equal to it,
 /// if `or_equal`), then move `offset` keys forward.
@@ -67,6 +67,7 @@ pub struct Scan {
     pub(crate) reverse: bool,
     pub(crate) rows_max: usize,
     pub(crate) bytes_target: usize,
+    pub(crate) prefetch: Option<Prefetch>,
     /// The caller gave two plain keys in the wrong order, which is surely a mistake.
     pub(crate) is_reversed_range: bool,
 }
@@ -87,7 +88,15 @@ impl Scan {
     /// From the key that `begin` selects up to the one that `end` selects, which may be no keys.
     pub fn between(begin: KeySelector, end: KeySelector) -> Self {
         let (rows_max, bytes_target) = (usize::MAX, usize::MAX);
-        Self { begin, end, reverse: false, rows_max, bytes_target, is_reversed_range: false }
+        Self {
+            begin,
+            end,
+            reverse: false,
+            rows_max,
+            bytes_target,
+            prefetch: None,
+            is_reversed_range: false,
+        }
     }
 
     /// At most this many rows.
@@ -98,6 +107,15 @@ impl Scan {
     /// Ends a page with the row that brings its keys and values to this size.
     pub fn bytes_target(self, bytes: usize) -> Self {
         Self { bytes_target: bytes.max(1), ..self }
+    }
+
+    /// Also fetches rows that the entries point at, so that later gets of those need no round trip. It changes no
+    /// result and no conflict. Storage adds only the rows that it has in memory, up to 128 rows and 64 KiB a request.
+    ///
+    /// It suits entries and rows that lie close together and change together, such as one user's. A write anywhere
+    /// between them costs a transaction's first scan one more round trip.
+    pub fn prefetch(self, prefetch: Prefetch) -> Self {
+        Self { prefetch: Some(prefetch), ..self }
     }
 
     /// From the last key to the first.

@@ -3,10 +3,7 @@
 use ledgerline_protocol::{
     Configuration, ConflictRange, KeyRange, Trust, Version,
     locks::{RESTORE_KEYS, RangeLocks},
-    messages::{
-        proxy::Commit,
-        storage::{Get, Scan},
-    },
+    messages::{proxy::Commit, storage::Scan},
 };
 
 use crate::Host;
@@ -27,8 +24,8 @@ pub fn forbid_commit(host: &Host, commit: &Commit, trust: Trust) -> bool {
     })
 }
 
-pub fn forbid_get(host: &Host, get: &Get) -> bool {
-    with_locks(host, |locks| locks.hidden_at(get.version).any(|range| range.contains(&get.key)))
+pub fn forbid_get(host: &Host, key: &[u8], version: Version) -> bool {
+    with_locks(host, |locks| locks.hidden_at(version).any(|range| range.contains(key)))
 }
 
 /// Whether a restore may have had `key` half written at `version`.

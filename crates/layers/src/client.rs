@@ -6,7 +6,8 @@ use bytes::Bytes;
 use ledgerline_client::{self as client, Database, KeyRange, Version};
 
 use crate::{
-    Claims, Continuity, Error, Result, Row, Scan, Store, Transaction, records::IndexChecks,
+    Claims, Continuity, Error, Prefetch, Result, Row, Scan, Store, Transaction,
+    records::IndexChecks,
 };
 
 impl Store for Database {
@@ -27,6 +28,18 @@ impl client::BodyError for Error {
     }
 }
 
+async fn read_rows(
+    tx: &client::Transaction,
+    Scan { range, limit, reverse, snapshot }: Scan,
+    prefetch: Option<Prefetch>,
+) -> Result<Vec<Row>> {
+    let scan = limit.into_iter().fold(range.into(), client::Scan::limit);
+    let scan = prefetch.into_iter().fold(scan, client::Scan::prefetch);
+    let scan = if reverse { scan.reverse() } else { scan };
+    let page = if snapshot { tx.snapshot().get_range(scan) } else { tx.get_range(scan) };
+    Ok(page.await?.rows)
+}
+
 impl Transaction for client::Transaction {
     async fn read_version(&self) -> Result<Version> {
         Ok(self.read_version().await?)
@@ -36,12 +49,16 @@ impl Transaction for client::Transaction {
         Ok(self.get(key).await?)
     }
 
-    async fn scan(&self, Scan { range, limit, reverse, snapshot }: Scan) -> Result<Vec<Row>> {
-        let scan = client::Scan::from(range);
-        let scan = limit.into_iter().fold(scan, client::Scan::limit);
-        let scan = if reverse { scan.reverse() } else { scan };
-        let page = if snapshot { self.snapshot().get_range(scan) } else { self.get_range(scan) };
-        Ok(page.await?.rows)
+    fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>> {
+        read_rows(self, scan, None)
+    }
+
+    fn scan_and_prefetch(
+        &self,
+        scan: Scan,
+        prefetch: Prefetch,
+    ) -> impl Future<Output = Result<Vec<Row>>> {
+        read_rows(self, scan, Some(prefetch))
     }
 
     async fn get_if_allowed(&self, key: Vec<u8>) -> Result<Option<Option<Bytes>>> {

@@ -24,5 +24,6 @@ struct Guide;
 
 pub use elements::packed_elements;
 pub use store::{
-    Claims, Continuity, Epoch, Error, Restores, Result, Row, Scan, Store, Transaction, range_of,
+    Claims, Continuity, Epoch, Error, Prefetch, Restores, Result, Row, Scan, Store, Transaction,
+    range_of,
 };

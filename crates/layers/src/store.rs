@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_client::ErrorKind;
-pub use ledgerline_client::{Claims, Continuity, Epoch, Restores};
+pub use ledgerline_client::{Claims, Continuity, Epoch, Prefetch, Restores};
 use ledgerline_protocol::{KeyRange, Version};
 
 use crate::{
@@ -193,6 +193,10 @@ pub trait Transaction {
     fn get(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>>;
     /// Returns fewer rows than the limit only if there are no more.
     fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>>;
+    /// Likewise. If the store can, it also fetches the rows that the entries point at, for later gets.
+    fn scan_and_prefetch(&self, scan: Scan, _: Prefetch) -> impl Future<Output = Result<Vec<Row>>> {
+        self.scan(scan)
+    }
     /// A read without a conflict. `None` for a key that the transaction has no right to, if the store can tell.
     fn get_if_allowed(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Option<Bytes>>>> {
         let rows = self.scan(Scan::of(KeyRange::single(&key)).snapshot());

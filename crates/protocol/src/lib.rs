@@ -18,6 +18,7 @@ pub mod locks;
 pub mod messages;
 pub mod metrics;
 mod mutation;
+mod prefetch;
 mod prefixed;
 mod range_list;
 pub mod release;
@@ -49,6 +50,7 @@ pub use keys::{
 };
 pub use lineage::{Founding, Relation, Standing};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
+pub use prefetch::{BadPrefetch, Prefetch};
 pub use prefixed::{Prefixed, PrefixedRanges};
 pub use range_list::RangeList;
 pub use release::{ProtocolRange, ProtocolVersion, Release};

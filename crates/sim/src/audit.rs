@@ -129,9 +129,11 @@ async fn read_replica(
             rows_max: u32::MAX,
             bytes_max: PAGE_BYTES as u32,
             is_bulk: false,
+            prefetch: None,
         };
         let page = ask(cluster, database, async |at| database.rpc().call(replica, &scan(at)).await)
-            .await?;
+            .await?
+            .found;
         let last = page.rows.last().filter(|_| page.more);
         range.begin = last.map_or(range.end.clone(), |(last, _)| key_after(last));
         rows.extend(page.rows);

@@ -109,7 +109,7 @@ impl SnapshotRequests {
             let rights = responder.rights().expect("only tenants' scans are filtered");
             let rows = tenant_rows::scan(&this.database, &scan, rights);
             if let Ok(rows) = this.host.runtime.timeout(REQUEST_TIME_MAX, rows).await {
-                responder.send(&rows);
+                responder.send(&rows.map(Into::into));
             }
         });
     }

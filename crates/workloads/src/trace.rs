@@ -8,7 +8,8 @@ use std::{cell::RefCell, fmt, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{Either, join};
 use ledgerline_layers::{
-    Claims, Continuity, Error, Result, Row, Scan, Store, Transaction, records::IndexChecks,
+    Claims, Continuity, Error, Prefetch, Result, Row, Scan, Store, Transaction,
+    records::IndexChecks,
 };
 use ledgerline_protocol::{KeyRange, Version};
 use ledgerline_runtime::{Instant, Runtime};
@@ -193,6 +194,14 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
 
     fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>> {
         self.read(self.inner.scan(scan))
+    }
+
+    fn scan_and_prefetch(
+        &self,
+        scan: Scan,
+        prefetch: Prefetch,
+    ) -> impl Future<Output = Result<Vec<Row>>> {
+        self.read(self.inner.scan_and_prefetch(scan, prefetch))
     }
 
     fn get_if_allowed(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Option<Bytes>>>> {

@@ -167,6 +167,7 @@ typedef enum {
   FDB_TR_OPTION_TAG = 800, // ledgerline:long reads a new snapshot, with no time limit. The first tag names the commit in top and the metrics.
   FDB_TR_OPTION_AUTO_THROTTLE_TAG = 801, // ledgerline:long reads a new snapshot, with no time limit. The first tag names the commit in top and the metrics.
   FDB_TR_OPTION_BYPASS_UNREADABLE = 1100, // Reads see versionstamped writes as they were given.
+  FDB_TR_OPTION_NEXT_RANGE_READ_PREFETCH = 9000, // Ledgerline's own. The next range read also fetches the rows that its entries point at.
   FDB_TR_OPTION_INITIALIZE_NEW_DATABASE = 300, // Unsupported.
   FDB_TR_OPTION_AUTHORIZATION_TOKEN = 2000, // Unsupported.
   FDB_TR_OPTION_ENABLE_REPLICA_CONSISTENCY_CHECK = 4000, // Unsupported.

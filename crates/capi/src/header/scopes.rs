@@ -139,6 +139,9 @@ fn describe(option: TransactionOption) -> &'static str {
         DebugTransactionIdentifier => "Names the transaction in the trace. Set it first.",
         LogTransaction => "Writes each of the transaction's waits to the trace.",
         TransactionLoggingEnable => "Names the transaction, and writes its waits to the trace.",
+        NextRangeReadPrefetch => {
+            "Ledgerline's own. The next range read also fetches the rows that its entries point at."
+        }
         IncludePortInAddress => "Addresses come with their ports, as always from API version 630.",
     }
 }

@@ -209,6 +209,14 @@ class Options(unittest.TestCase):
         tr[b"key"] = b""
         tr.commit().wait()
 
+    def test_a_range_read_prefetches_for_later_gets(self) -> None:
+        db[b"entry/7"], db[b"entry/8"], db[b"row/7/name"] = b"", b"", b"ada"
+        tr = with_options(9000, parameter=struct.pack("<HH", 6, 4) + b"row/" + b"/name")
+        self.assertEqual(rows(tr, b"entry/"), 2)
+        self.assertEqual([value(tr[b"row/7/name"]), value(tr[b"row/8/name"])], [b"ada", None])
+        for bad in [b"", struct.pack("<HH", 0, 9) + b"row/", struct.pack("<HH", 0, 1) + b"\xff"]:
+            self.assertEqual(attempt(with_options(9000, parameter=bad)[b"key"].wait), 2006)
+
     def test_a_timeout_ends_the_transaction(self) -> None:
         tr = with_options(500, parameter=number(1))
         time.sleep(0.01)

@@ -201,7 +201,15 @@ async fn reads_that_waited_for_one_version_are_not_all_answered_at_once() {
     for _ in 0..5 {
         let version = eventually(database.run(|tx| tx.read_version())).await.unwrap().plus(1);
         let (range, rows_max, bytes_max) = (KeyRange::USER, u32::MAX, u32::MAX);
-        let scan = Scan { version, range, reverse: false, rows_max, bytes_max, is_bulk: false };
+        let scan = Scan {
+            version,
+            range,
+            reverse: false,
+            rows_max,
+            bytes_max,
+            is_bulk: false,
+            prefetch: None,
+        };
         let replies: Vec<_> = (0..500).map(|_| peer.call(&scan)).collect();
         increment(database).await;
         eventually(join_all(replies)).await;

@@ -98,6 +98,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         rows_max,
         bytes_max,
         is_bulk: false,
+        prefetch: None,
     });
     peer.call(&Measure { ranges: vec![range()], cut });
     peer.call(&Measure { ranges: vec![KeyRange::ALL], cut });

@@ -7,7 +7,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledgerline_runtime::Instant;
+use ledgerline_runtime::{Instant, probe};
 
 use super::server::Server;
 
@@ -42,6 +42,7 @@ impl<T> Gathering<T> {
     }
 
     pub fn add(&mut self, server: Arc<Server>, due: Instant, read: T) {
+        probe("client: a read waited for company");
         match self.0.iter_mut().find(|group| Arc::ptr_eq(&group.server, &server)) {
             Some(group) => {
                 group.due = group.due.min(due);

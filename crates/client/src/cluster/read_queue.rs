@@ -76,7 +76,8 @@ impl Probing {
         queued: &mut Vec<Read<R>>,
     ) {
         queued.extend(held.extract_if(.., |read| {
-            let Some(range) = read.request.probe() else { return false };
+            let mut buffer = Vec::new();
+            let Some(range) = read.request.probe(&mut buffer) else { return false };
             let bytes = self.ranges.len() + range.packed_bytes();
             if self.count == Probes::RANGES_MAX || bytes > Probes::BYTES_MAX {
                 return false;

@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 
 use ledgerline_protocol::{
-    ConflictRange, Key, KeyRange, Value, Version, key_after,
+    ConflictRange, Key, KeyRange, Prefetch, Value, Version, key_after,
     messages::{
         Call,
-        storage::{Get, Measure, Measurement, ReadError, Rows, Scan},
+        storage::{Get, Measure, Measurement, ReadError, Scan, Scanned},
     },
+    prefix_end,
 };
 
 use super::{locations::Position, reply::Output};
@@ -38,7 +39,7 @@ pub(super) trait Versioned: Request {
     fn version_mut(&mut self) -> &mut Version;
 
     /// Every key on which its answer may depend. `None` if it should not be read early.
-    fn probe(&self) -> Option<ConflictRange<'_>>;
+    fn probe<'a>(&'a self, buffer: &'a mut Vec<u8>) -> Option<ConflictRange<'a>>;
 }
 
 impl Versioned for Get {
@@ -46,7 +47,7 @@ impl Versioned for Get {
         &mut self.version
     }
 
-    fn probe(&self) -> Option<ConflictRange<'_>> {
+    fn probe<'a>(&'a self, _: &'a mut Vec<u8>) -> Option<ConflictRange<'a>> {
         Some(ConflictRange::Key(&self.key))
     }
 }
@@ -56,8 +57,17 @@ impl Versioned for Scan {
         &mut self.version
     }
 
-    fn probe(&self) -> Option<ConflictRange<'_>> {
-        ConflictRange::between(&self.range.begin, &self.range.end).filter(|_| !self.is_bulk)
+    /// One range spans the entries and all that they can point at, since each probe costs a resolver a search.
+    fn probe<'a>(&'a self, buffer: &'a mut Vec<u8>) -> Option<ConflictRange<'a>> {
+        let (mut begin, mut end) = (&self.range.begin[..], &self.range.end[..]);
+        if let Some(prefix) = self.prefetch.as_ref().map(Prefetch::prefix) {
+            begin = begin.min(prefix);
+            if end < prefix || end.starts_with(prefix) {
+                *buffer = prefix_end(prefix)?;
+                end = buffer;
+            }
+        }
+        ConflictRange::between(begin, end).filter(|_| !self.is_bulk)
     }
 }
 
@@ -69,6 +79,7 @@ pub(crate) struct ScanPart {
     pub reached: Key,
     /// It ends the range, or has as many rows or bytes as its reader wants.
     pub is_complete: bool,
+    pub prefetched: Vec<(Key, Value)>,
 }
 
 impl Output for ScanPart {
@@ -108,7 +119,7 @@ impl Request for Get {
 }
 
 impl Request for Scan {
-    type Found = Rows;
+    type Found = Scanned;
     type Output = ScanPart;
 
     fn position(&self) -> Position<'_> {
@@ -128,14 +139,14 @@ impl Request for Scan {
             return Cow::Borrowed(self);
         }
         let range = self.range.intersection(shard).expect("the shard has the scan's first key");
-        Cow::Owned(Self { range, ..*self })
+        Cow::Owned(Self { range, ..self.clone() })
     }
 
-    fn unwrap(reply: Self::Reply) -> Result<Rows, ReadError> {
+    fn unwrap(reply: Self::Reply) -> Result<Scanned, ReadError> {
         reply
     }
 
-    fn finish(self, found: Rows, shard: &KeyRange) -> ScanPart {
+    fn finish(self, Scanned { found, prefetched }: Scanned, shard: &KeyRange) -> ScanPart {
         let KeyRange { begin, end } = self.range;
         let (reached, is_end) = match (found.rows.last().filter(|_| found.more), self.reverse) {
             (Some((last, _)), false) => (key_after(last), false),
@@ -145,8 +156,9 @@ impl Request for Scan {
             (None, true) if shard.begin > begin => (shard.begin.clone(), false),
             (None, true) => (begin, true),
         };
-        let (part, bytes_max) =
-            (ScanPart { rows: found.rows, reached, is_complete: false }, self.bytes_max as usize);
+        let prefetched = prefetched.unwrap_or_default().rows;
+        let part = ScanPart { rows: found.rows, reached, is_complete: false, prefetched };
+        let bytes_max = self.bytes_max as usize;
         let is_complete = is_end
             || part.rows.len() >= self.rows_max as usize
             || (bytes_max < SCAN_BYTES_MAX && part.bytes() >= bytes_max);

@@ -81,8 +81,8 @@ impl ShardMap {
         let wanted = |reverse, rows| Wanted { reverse, rows, bytes: usize::MAX, is_bulk: false };
         let (version, moves) = (ReadVersion::Given(version), self.locations.moves());
         let (before, after) = try_join(
-            self.storage.scan(&version, before, wanted(true, rows_before)),
-            self.storage.scan(&version, after, wanted(false, rows_after)),
+            self.storage.scan(&version, before, wanted(true, rows_before), None),
+            self.storage.scan(&version, after, wanted(false, rows_after), None),
         )
         .await?;
         // Each site has a map of its own, at the same versions.

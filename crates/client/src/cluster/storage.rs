@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{
-    Key, KeyRange, Value, Version,
+    Key, KeyRange, Prefetch, Value, Version,
     messages::{
         proxy::Priority,
         storage::{Cut, Get, Measure, Measurement, ReadError, Scan, Watch},
@@ -100,11 +100,12 @@ impl Storage {
         version: &ReadVersion,
         range: KeyRange,
         Wanted { reverse, rows, bytes, is_bulk }: Wanted,
+        prefetch: Option<Prefetch>,
     ) -> Reply<ScanPart> {
         let rows_max = u32::try_from(rows).unwrap_or(u32::MAX);
         let bytes_max = bytes.min(SCAN_BYTES_MAX) as u32;
         self.submit(version, move |reads, version, reply| {
-            let request = Scan { version, range, reverse, rows_max, bytes_max, is_bulk };
+            let request = Scan { version, range, reverse, rows_max, bytes_max, is_bulk, prefetch };
             reads.scans.push(Read::new(request, reply));
         })
     }

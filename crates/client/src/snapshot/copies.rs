@@ -159,10 +159,13 @@ impl Copies {
         let [rows_max, bytes_max] =
             [wanted.rows, wanted.bytes].map(|it| it.try_into().unwrap_or(u32::MAX));
         let (version, range, reverse) = (self.record.id.version, range.clone(), wanted.reverse);
-        let scan = Scan { version, range, reverse, rows_max, bytes_max, is_bulk: true };
+        let scan =
+            Scan { version, range, reverse, rows_max, bytes_max, is_bulk: true, prefetch: None };
         let request = ReadSnapshot { nonce: self.record.id.nonce, scan };
         match self.rpc.call(node, &request).await? {
-            Err(ReadError::Behind(_)) => self.rpc.call(node, &request.scan).await,
+            Err(ReadError::Behind(_)) => {
+                Ok(self.rpc.call(node, &request.scan).await?.map(|it| it.found))
+            }
             reply => Ok(reply),
         }
     }
@@ -231,5 +234,5 @@ fn finish(Rows { rows, more }: Rows, part: KeyRange, reverse: bool) -> ScanPart 
         true => last.map_or(part.begin, Key::clone),
         false => last.map_or(part.end, |key| key_after(key)),
     };
-    ScanPart { rows, reached, is_complete: false }
+    ScanPart { rows, reached, is_complete: false, prefetched: Vec::new() }
 }

@@ -77,7 +77,7 @@ impl Source {
         wanted: Wanted,
     ) -> Result<ScanPart> {
         if let Some(version) = self.live_version() {
-            let read = cluster.storage.scan(&version, range.clone(), wanted).await;
+            let read = cluster.storage.scan(&version, range.clone(), wanted, None).await;
             if !self.falls_back(cluster, read.as_ref().err()).await? {
                 return read;
             }

@@ -8,7 +8,7 @@ use super::{
     writes::shorten,
 };
 use crate::{
-    Error, Key, KeyRange, KeySelector, Page, Result, Scan, Value,
+    Error, Key, KeyRange, KeySelector, Page, Prefetch, Result, Scan, Value,
     cluster::{ReadVersion, Wanted},
     key_after,
 };
@@ -31,6 +31,7 @@ pub(super) struct ReadView {
     pub revision: u64,
     /// The first key that the transaction may not read.
     pub end: Key,
+    pub prefetch: Option<Prefetch>,
 }
 
 /// A range, and how far through it a read has got.
@@ -132,7 +133,9 @@ impl ReadView {
                     };
                     let version =
                         self.version.clone().map_or_else(|| context.read_version(), Ok)?;
-                    let stored = context.stored_rows(&version, &range, wanted).await?;
+                    let stored = context
+                        .stored_rows(&version, &range, wanted, self.prefetch.as_ref())
+                        .await?;
                     let fetched =
                         self.overlay.is_some().then(|| (stored.rows.len(), bytes_of(&stored.rows)));
                     let rows =

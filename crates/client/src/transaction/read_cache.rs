@@ -80,12 +80,12 @@ impl ReadCache {
             if rows.len() >= wanted.rows || bytes >= wanted.bytes {
                 let (key, _) = &rows[rows.len() - 1];
                 let reached = if wanted.reverse { key.clone() } else { key_after(key) };
-                return Some(ScanPart { rows, reached, is_complete: true });
+                return Some(ScanPart { rows, reached, is_complete: true, prefetched: Vec::new() });
             }
         }
         let reached = Key::copy_from_slice(if wanted.reverse { begin } else { end });
         let is_complete = reached == if wanted.reverse { &range.begin } else { &range.end };
-        Some(ScanPart { rows, reached, is_complete })
+        Some(ScanPart { rows, reached, is_complete, prefetched: Vec::new() })
     }
 
     pub fn insert_key(&mut self, key: &[u8], value: Option<&Value>) {
@@ -111,7 +111,8 @@ impl ReadCache {
 
     /// Takes what a scan of `range` returned.
     pub fn insert_scan(&mut self, range: &KeyRange, found: &ScanPart, reverse: bool) {
-        let ScanPart { rows, reached, .. } = found;
+        let ScanPart { rows, reached, prefetched, .. } = found;
+        prefetched.iter().for_each(|(key, value)| self.insert_key(key, Some(value)));
         let (begin, end) = if reverse { (reached, &range.end) } else { (&range.begin, reached) };
         let bytes = begin.len() + end.len() + found.bytes();
         if !self.make_room(bytes, rows.len()) {

@@ -98,10 +98,11 @@ impl Transaction {
 
     /// All the rows of a scan, up to its limit or byte target.
     pub fn get_range(&self, scan: impl Into<Scan>) -> Pending<Page> {
-        let scan = scan.into();
+        let mut scan = scan.into();
         self.operate(|context, attempt, options| {
             let mut read =
                 self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
+            read.view.prefetch = scan.prefetch.take();
             if scan.begin.offset != 1 || scan.end.offset != 1 {
                 read.note_selectors(attempt, vec![scan.begin.clone(), scan.end.clone()]);
             }
@@ -116,6 +117,7 @@ impl Transaction {
         let read = self.prepare(|context, attempt, options| {
             let mut read =
                 self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
+            read.view.prefetch = scan.prefetch.take();
             // The caller learns nothing until it polls, and then only of the pages that it got.
             read.finish(attempt);
             Ok(read)
@@ -236,6 +238,7 @@ impl Transaction {
                 overlay,
                 revision: attempt.writes.revision(),
                 end: Key::from_static(options.read_end()),
+                prefetch: None,
             },
             conflicts: !self.is_snapshot,
             unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert((reach, None))),
@@ -392,7 +395,8 @@ pub(super) async fn exact_reads(
     UnresolvedReads(mut reads, selectors): UnresolvedReads,
 ) -> Result<ConflictRanges> {
     for Selectors { all, overlay, revision, end } in selectors {
-        let view = ReadView { version: Some(version.clone()), overlay, revision, end };
+        let view =
+            ReadView { version: Some(version.clone()), overlay, revision, end, prefetch: None };
         let mut seen = SmallVec::new();
         let last = match &all[..] {
             [begin, end] => {

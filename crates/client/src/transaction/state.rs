@@ -14,7 +14,7 @@ use super::{
     waits::{Listeners, Stopwatch, Waiter},
 };
 use crate::{
-    Error, KeyRange, Options, Result,
+    Error, KeyRange, Options, Prefetch, Result,
     cluster::{Cluster, Failover, ReadVersion, ScanPart, Wanted},
     connection::Connection,
     snapshot::Source,
@@ -131,6 +131,7 @@ impl CallContext {
         version: &ReadVersion,
         range: &KeyRange,
         wanted: Wanted,
+        prefetch: Option<&Prefetch>,
     ) -> Result<ScanPart> {
         if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
             return Ok(found);
@@ -138,7 +139,8 @@ impl CallContext {
         let found = if let Some(source) = &self.source {
             Box::pin(source.scan(self.cluster(), range, wanted)).await?
         } else {
-            let reply = self.cluster().storage.scan(version, range.clone(), wanted);
+            let prefetch = prefetch.filter(|_| self.caches_reads).cloned();
+            let reply = self.cluster().storage.scan(version, range.clone(), wanted, prefetch);
             // Writes split a range into several fetches, and may hide the rows of this one.
             if !self.has_writes {
                 reply.leave_receipt();

@@ -167,7 +167,9 @@ impl FakeCluster {
             ResolveCommits::TAG => self.answer(incoming, World::resolve).await,
             // The client asks, and does without an answer.
             GetFounding::TAG => {}
-            Scan::TAG => self.answer(incoming, |world, scan| world.scan(node, scan)).await,
+            Scan::TAG => {
+                self.answer(incoming, |world, scan| world.scan(node, scan).map(Into::into)).await
+            }
             Get::TAG => {
                 let get = |world: &mut World, Get { version, key }| {
                     Ok(world.data_at(node, version, &KeyRange::single(&key))?.get(&key).cloned())

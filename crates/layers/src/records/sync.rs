@@ -1,12 +1,13 @@
 //! Reading the change log for a device.
 
-use futures::future::{join, try_join};
+use futures::future::{Either, join, try_join};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    CHANGES, Change, Cursor, RecordStore, SINCE, history::since_in, restore_tag::RestoreTag,
+    CHANGES, Change, Cursor, RECORDS, RecordStore, SINCE, history::since_in,
+    restore_tag::RestoreTag,
 };
-use crate::{Error, Result, Scan, Transaction, tuple};
+use crate::{Error, Prefetch, Result, Scan, Transaction, tuple};
 
 impl<R> RecordStore<R> {
     /// The records that have changed since `cursor`, in the order of their latest commits. Fails with
@@ -91,8 +92,11 @@ impl<R> RecordStore<R> {
             Some(cursor) => (key_after(&self.change_key(cursor)).into(), limit),
             None => (self.key(&CHANGES), limit),
         };
-        let rows = tx
-            .scan(isolation(Scan::of(KeyRange::new(begin.min(end.clone()), end)).limit(rows_max)));
+        let scan = isolation(Scan::of(KeyRange::new(begin.min(end.clone()), end)).limit(rows_max));
+        let rows = match self.first_rows_of_changes() {
+            Some(records) => Either::Left(tx.scan_and_prefetch(scan, records)),
+            None => Either::Right(tx.scan(scan)),
+        };
         let (mut rows, past) = try_join(rows, self.past(tx)).await?;
         let since = rows.pop_if(|(key, _)| *key == since_key).and_then(|row| since_in(&row.1));
         let mut changes: Vec<_> =
@@ -110,5 +114,15 @@ impl<R> RecordStore<R> {
         }
         self.check_whole(tx, past).await?;
         Ok(changes)
+    }
+
+    /// Whoever reads changes nearly always loads their records next. `None` for a store among the system keys.
+    fn first_rows_of_changes(&self) -> Option<Prefetch> {
+        /// The table's number and a stamp, packed. The id follows.
+        const BEFORE_ID_BYTES: usize = 2 + 13;
+        /// Part 0, packed.
+        const FIRST_PART: &[u8] = &[0x14];
+        let skipped = self.space.bytes().len() + BEFORE_ID_BYTES;
+        Prefetch::new(skipped, &self.key(&RECORDS), FIRST_PART).ok()
     }
 }

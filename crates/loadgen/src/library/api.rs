@@ -29,6 +29,7 @@ pub const OPTION_NEXT_WRITE_NO_CONFLICT: c_int = 30;
 pub const OPTION_READ_SYSTEM_KEYS: c_int = 302;
 pub const OPTION_TIMEOUT: c_int = 500;
 pub const OPTION_READ_LOCK_AWARE: c_int = 702;
+pub const OPTION_NEXT_RANGE_READ_PREFETCH: c_int = 9000;
 const PREDICATE_NOT_COMMITTED: c_int = 50_002;
 
 #[derive(Clone, Copy)]

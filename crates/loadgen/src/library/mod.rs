@@ -29,7 +29,7 @@ use api::{Api, Handle, KeyValue, Pending};
 use bytes::Bytes;
 use completions::Completions;
 use ledgerline_layers::{
-    Claims, Continuity, Error, Restores, Result, Row, Scan, Store, Transaction,
+    Claims, Continuity, Error, Prefetch, Restores, Result, Row, Scan, Store, Transaction,
     records::IndexChecks,
 };
 use ledgerline_protocol::{KeyRange, Version, key_after};
@@ -296,6 +296,13 @@ impl Transaction for ForeignTransaction {
             }
         }
         Ok(rows)
+    }
+
+    /// Only Ledgerline's library has the option. Any other refuses it, and then does without.
+    async fn scan_and_prefetch(&self, scan: Scan, prefetch: Prefetch) -> Result<Vec<Row>> {
+        let (option, packed) = (api::OPTION_NEXT_RANGE_READ_PREFETCH, prefetch.packed());
+        call!(self.transaction_set_option(; option, packed.as_ptr(), packed.len() as c_int));
+        self.scan(scan).await
     }
 
     async fn may_have_cleared(&self, key: Vec<u8>) -> Result<bool> {

@@ -207,7 +207,7 @@ requests! {
     152 Node    Call   log::GetLastCut => Result<crate::BatchId, log::LogError>;
 
     70 Client   Call   storage::Get => Result<Option<crate::Value>, storage::ReadError>;
-    71 Client   Call   storage::Scan => Result<storage::Rows, storage::ReadError>;
+    71 Client   Call   storage::Scan => Result<storage::Scanned, storage::ReadError>;
     72 Client   Stream storage::Watch => Result<crate::Version, storage::ReadError>;
     73 Client   Call   storage::Measure => Vec<storage::Measurement>;
     74 Operator Call   storage::Digest => Result<storage::Digested, storage::ReadError>;

@@ -93,10 +93,15 @@ checked! {
 impl Scoped for Scan {
     fn confine(self, rights: &Rights) -> Result<Self, String> {
         if tenants::is_filtered(&self.range) {
-            return Ok(self);
+            return Ok(Self { prefetch: None, ..self });
         }
         rights.check_read(keys_of(&self.range))?;
-        Ok(Self { bytes_max: self.bytes_max.min(rights.scan_bytes_max), ..self })
+        let prefetch = self.prefetch.filter(|prefetch| {
+            let targets = prefetch.range();
+            rights.readable.covers(keys_of(&targets))
+                && !rights.start_after(self.version, [keys_of(&targets)])
+        });
+        Ok(Self { bytes_max: self.bytes_max.min(rights.scan_bytes_max), prefetch, ..self })
     }
 
     fn predates(&self, rights: &Rights) -> Option<Self::Reply> {

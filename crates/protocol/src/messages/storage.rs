@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{BatchId, Key, KeyRange, NodeId, Trust, Value, Version, shard_map::Revision};
+use crate::{BatchId, Key, KeyRange, NodeId, Prefetch, Trust, Value, Version, shard_map::Revision};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadError {
@@ -40,6 +40,21 @@ pub struct Scan {
     pub bytes_max: u32,
     /// Part of a pass over much data, whose rows are not to be cached.
     pub is_bulk: bool,
+    /// The server may ignore it.
+    pub prefetch: Option<Prefetch>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scanned {
+    pub found: Rows,
+    /// Some of the rows that those point at, at the same version.
+    pub prefetched: Option<Rows>,
+}
+
+impl From<Rows> for Scanned {
+    fn from(found: Rows) -> Self {
+        Self { found, prefetched: None }
+    }
 }
 
 /// Decodes a read's key into a small buffer that is used again once its keys have been dropped. So a read that

@@ -142,8 +142,11 @@ impl Stage<'_> {
                 rows_max,
                 bytes_max,
                 is_bulk: false,
+                prefetch: None,
             };
-            if let Ok(Ok(page)) = database.rpc().call(&node.address, &scan).await {
+            if let Ok(Ok(storage::Scanned { found: page, .. })) =
+                database.rpc().call(&node.address, &scan).await
+            {
                 let limit = if page.more { page.rows.len() } else { query.limit };
                 let now = self.cluster.timeline().now();
                 self.history.record_answer(now, version, Query { limit, ..query }, &page.rows);

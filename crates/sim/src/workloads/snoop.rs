@@ -34,8 +34,10 @@ async fn ask(worker: &Worker, node: &ledgerline_protocol::Address, version: Vers
         rows_max: u32::try_from(query.limit).unwrap_or(u32::MAX),
         bytes_max: 10_000,
         is_bulk: false,
+        prefetch: None,
     };
-    if let Ok(Ok(storage::Rows { rows, more })) = worker.database.rpc().call(node, &scan).await {
+    if let Ok(Ok(scanned)) = worker.database.rpc().call(node, &scan).await {
+        let storage::Rows { rows, more } = scanned.found;
         let limit = if more { rows.len() } else { query.limit };
         let now = worker.cluster.timeline().now();
         worker.history.record_answer(now, version, Query { limit, ..query }, &rows);

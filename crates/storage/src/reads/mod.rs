@@ -5,6 +5,7 @@
 //! Whatever waited is checked again afterwards, because the window has moved meanwhile.
 
 mod cold_queue;
+mod memory;
 mod request;
 mod watch;
 
@@ -24,6 +25,7 @@ use ledgerline_rpc::{CallerId, Feed, Quota, Responder};
 use ledgerline_runtime::{ClientId, Instant, Signal, Tasks, probe, yield_now};
 
 use self::cold_queue::ColdQueue;
+use self::memory::InMemory;
 use self::request::Raw;
 pub use self::request::{Read, packed};
 use crate::shared::Shared;
@@ -71,8 +73,8 @@ pub struct Reads {
     /// Paused scans take their steps one at a time, so other tasks wait for one step at most.
     stepping: Mutex<()>,
     pressure: Cell<ReadPressure>,
-    /// Buffers that inline reads reuse.
-    value: RefCell<Vec<u8>>,
+    memory: RefCell<InMemory>,
+    /// Inline scans reuse it.
     rows: RefCell<Rows>,
 }
 
@@ -100,7 +102,7 @@ impl Reads {
             cold_since: Cell::default(),
             stepping: Mutex::default(),
             pressure: Cell::default(),
-            value: RefCell::default(),
+            memory: RefCell::default(),
             rows: RefCell::default(),
         }
     }
@@ -223,8 +225,9 @@ impl Reads {
         match read {
             Read::Get(get, responder) => self.get(get, responder),
             Read::Scan(ref request, _) | Read::Part(ref request, ..) => {
-                let storage::Scan { version, ref range, reverse, rows_max, bytes_max, is_bulk } =
-                    *request;
+                let storage::Scan {
+                    version, ref range, reverse, rows_max, bytes_max, is_bulk, ..
+                } = *request;
                 self.shared.traffic.borrow_mut().on_read(&range.begin);
                 let direction = if reverse { Direction::Reverse } else { Direction::Forward };
                 let limit = Limit {
@@ -286,21 +289,15 @@ impl Reads {
 
     fn get(self: &Rc<Self>, get: Get, responder: Responder<Get>) {
         self.shared.traffic.borrow_mut().on_read(&get.key);
-        if self.shared.store.borrow().deferred.hides_key(&get.key, get.version)
-            || self.shared.doubted_key.borrow().as_deref() == Some(&get.key[..])
-        {
-            return responder.send(&Err(ReadError::Overloaded));
-        }
-        if let Some(value) = self.shared.store.borrow().window.get(&get.key, get.version) {
-            return responder.send_as(&Ok::<_, ReadError>(value.map(Raw)));
-        }
-        let mut value = self.value.borrow_mut();
-        value.clear();
-        match self.shared.engine.get_cached(&get.key, &mut value) {
-            Ok(Cached::Hit(exists)) => {
-                self.shared.traffic.borrow_mut().on_found(&get.key, 1, value.len());
-                responder.send_as(&Ok::<_, ReadError>(exists.then_some(Raw(&value))))
-            }
+        let mut memory = self.memory.borrow_mut();
+        let mut responder = Some(responder);
+        let answer = |value: Option<&[u8]>| {
+            let responder = responder.take().expect("it is answered once");
+            responder.send_as(&Ok::<_, ReadError>(value.map(Raw)));
+        };
+        let outcome = memory.get(&self.shared, &get.key, get.version, answer);
+        let Some(responder) = responder else { return };
+        match outcome {
             Ok(Cached::Cold)
                 if self.reserve_cold(responder.caller(), COLD_READ_BYTES + get.key.len()) =>
             {
@@ -310,8 +307,8 @@ impl Reads {
                 self.cold_gets.borrow_mut().push(principal, (get, responder));
                 self.start_cold_gets();
             }
-            Ok(Cached::Cold) => responder.send(&Err(ReadError::Overloaded)),
-            Err(error) => responder.send(&Err(self.shared.on_read_error(error))),
+            Ok(_) => responder.send(&Err(ReadError::Overloaded)),
+            Err(error) => responder.send(&Err(error)),
         }
     }
 
@@ -406,7 +403,12 @@ impl Reads {
             let mut traffic = self.shared.traffic.borrow_mut();
             traffic.on_found(&scan.range.begin, rows.len(), rows.data().len());
         }
-        if is_wrong { read.refuse(ReadError::Overloaded) } else { read.finish(rows) }
+        if is_wrong {
+            return read.refuse(ReadError::Overloaded);
+        }
+        let mut memory = self.memory.borrow_mut();
+        let prefetched = memory.prefetch(&self.shared, &read, rows);
+        read.finish(rows, prefetched)
     }
 
     async fn scan_step(

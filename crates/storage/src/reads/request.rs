@@ -33,7 +33,9 @@ impl Read {
     /// Refuses a read of keys that a restore has locked. A scan gets the rows before those.
     fn unless_locked(self, host: &Host) -> Option<Self> {
         match self {
-            Self::Get(ref get, _) if locks::forbid_get(host, get) => self.refuse(ReadError::Locked),
+            Self::Get(ref get, _) if locks::forbid_get(host, &get.key, get.version) => {
+                self.refuse(ReadError::Locked)
+            }
             Self::Scan(scan, responder) => match locks::cut_scan(host, &scan) {
                 None => return Some(Self::Scan(scan, responder)),
                 Some(range) if range.is_empty() => responder.send(&Err(ReadError::Locked)),
@@ -108,16 +110,19 @@ impl Read {
         }
     }
 
-    /// Answers a range read with all its rows.
-    pub fn finish(self, rows: &Rows) {
+    /// Answers a range read with all its rows. Only a scan can have `prefetched` ones.
+    pub fn finish(self, rows: &Rows, prefetched: &Rows) {
+        let prefetched = (!prefetched.is_empty()).then(|| (packed(prefetched), false));
         match self {
             Self::Get(..) => unreachable!("not a range read"),
-            Self::Scan(_, responder) => {
-                responder.send_as(&Ok::<_, ReadError>((packed(rows), rows.is_limited())))
-            }
+            Self::Scan(_, responder) => responder.send_as(&Ok::<_, ReadError>((
+                packed(rows),
+                rows.is_limited(),
+                prefetched,
+            ))),
             Self::Part(_, responder, error) if rows.is_empty() => responder.send(&Err(error)),
             Self::Part(_, responder, _) => {
-                responder.send_as(&Ok::<_, ReadError>((packed(rows), true)))
+                responder.send_as(&Ok::<_, ReadError>((packed(rows), true, prefetched)))
             }
             Self::Digest(request, responder) => responder.send(&Ok(digest(request.range, rows))),
             Self::Fetch(Fetch { version, mut range, reverse, .. }, responder) => {

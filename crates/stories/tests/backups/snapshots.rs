@@ -84,7 +84,15 @@ async fn assert_three_copies(cluster: &Cluster, snapshot: &Snapshot, rows: &[Row
         let ranges = database.rpc().call(&node.address, &LocateSnapshot(id)).await.unwrap();
         for range in ranges.iter().filter_map(|range| range.intersection(&KEYS)) {
             let (version, rows_max, bytes_max) = (id.version, u32::MAX, u32::MAX);
-            let scan = Scan { version, range, reverse: false, rows_max, bytes_max, is_bulk: true };
+            let scan = Scan {
+                version,
+                range,
+                reverse: false,
+                rows_max,
+                bytes_max,
+                is_bulk: true,
+                prefetch: None,
+            };
             let found =
                 database.rpc().call(&node.address, &ReadSnapshot { nonce: id.nonce, scan }).await;
             found

@@ -3,6 +3,7 @@
 mod client_routes;
 mod departures;
 mod exactly_once;
+mod fewer_messages;
 mod late_requests;
 mod paced_connections;
 mod watches;

@@ -78,7 +78,15 @@ fn commits_go_on_beside_bursts_of_scans(bytes_max: u32) {
             loop {
                 let version = greedy.run(|tx| tx.read_version()).await.unwrap();
                 let (range, reverse, is_bulk) = (range.clone(), false, true);
-                let scan = Scan { version, range, reverse, rows_max: 1, bytes_max, is_bulk };
+                let scan = Scan {
+                    version,
+                    range,
+                    reverse,
+                    rows_max: 1,
+                    bytes_max,
+                    is_bulk,
+                    prefetch: None,
+                };
                 for _ in 0..30 {
                     let to = nodes.iter().flat_map(|node| [&node.address; 200]);
                     join_all(to.map(|address| greedy.rpc().call(address, &scan))).await;

@@ -26,7 +26,15 @@ use ledgerline_stories::{
 use super::tenants::{scenario, share_cluster};
 
 fn scan(version: Version, range: KeyRange, reverse: bool, limit: u32) -> Scan {
-    Scan { version, range, reverse, rows_max: limit, bytes_max: limit, is_bulk: false }
+    Scan {
+        version,
+        range,
+        reverse,
+        rows_max: limit,
+        bytes_max: limit,
+        is_bulk: false,
+        prefetch: None,
+    }
 }
 
 /// The network looks for others' keys in every reply.
@@ -55,7 +63,8 @@ fn no_range_shows_a_tenant_other_keys_although_it_is_empty_or_reversed() {
                 for (reverse, limit) in [(false, u32::MAX), (true, u32::MAX), (true, 0)] {
                     let at = |version| scan(version, range.clone(), reverse, limit);
                     let old = ReadSnapshot { nonce: id.nonce, scan: at(id.version) };
-                    for reply in [rpc.call(node, &at(present)).await, rpc.call(node, &old).await] {
+                    let new = rpc.call(node, &at(present)).await.map(|it| it.map(|it| it.found));
+                    for reply in [new, rpc.call(node, &old).await] {
                         reply.iter().flatten().for_each(|it| rows.update(|n| n + it.rows.len()));
                     }
                 }
