@@ -1,7 +1,7 @@
 use std::{cell::RefCell, time::Duration};
 
 use futures::TryStreamExt;
-use ledgerline_client::{Database, ErrorKind, Result, Scan, Transaction};
+use ledgerline_client::{Database, ErrorKind, Prefetch, Result, Scan, Transaction};
 use ledgerline_protocol::{
     Key, KeyRange, Mutation, MutationKind, Mutations, Value, Version, Versionstamp,
     messages::proxy::CommitOutcome,
@@ -158,6 +158,15 @@ impl Recorder {
 
     pub fn get_range(&self, query: Query) -> impl Future<Output = Result<Vec<Row>>> {
         let page = self.reader(query.snapshot).get_range(scan_of(&query));
+        self.record_read(query, async { Ok(page.await?.rows) })
+    }
+
+    pub fn get_range_with(
+        &self,
+        query: Query,
+        prefetch: Prefetch,
+    ) -> impl Future<Output = Result<Vec<Row>>> {
+        let page = self.reader(query.snapshot).get_range(scan_of(&query).prefetch(prefetch));
         self.record_read(query, async { Ok(page.await?.rows) })
     }
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Version, messages::storage};
+use ledgerline_protocol::{KeyRange, Prefetch, Version, messages::storage};
 
 use super::{Mix, Worker};
 use crate::model::{Query, ledger_between};
@@ -27,6 +27,9 @@ pub async fn snoop(worker: &Worker, mix: &Mix) {
 }
 
 async fn ask(worker: &Worker, node: &ledgerline_protocol::Address, version: Version, query: Query) {
+    // The last digits of one of the mix's keys lead to another, which is mostly in another shard.
+    let hundred = format!("model/key/{:02}", worker.rng.below(10));
+    let prefetch = Prefetch::new(hundred.len(), hundred.as_bytes(), b"").expect("it is sound");
     let scan = storage::Scan {
         version,
         range: query.range.clone(),
@@ -34,12 +37,16 @@ async fn ask(worker: &Worker, node: &ledgerline_protocol::Address, version: Vers
         rows_max: u32::try_from(query.limit).unwrap_or(u32::MAX),
         bytes_max: 10_000,
         is_bulk: false,
-        prefetch: None,
+        prefetch: Some(prefetch),
     };
     if let Ok(Ok(scanned)) = worker.database.rpc().call(node, &scan).await {
         let storage::Rows { rows, more } = scanned.found;
         let limit = if more { rows.len() } else { query.limit };
         let now = worker.cluster.timeline().now();
         worker.history.record_answer(now, version, Query { limit, ..query }, &rows);
+        for row in scanned.prefetched.unwrap_or_default().rows {
+            let query = Query::all_of(KeyRange::single(&row.0));
+            worker.history.record_answer(now, version, query, &[row]);
+        }
     }
 }
