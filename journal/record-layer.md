@@ -60,9 +60,21 @@ An aggregate index is declared, and keeps ordinary entries too: otherwise `total
 `RecordFeed` gathers a stretch's sets in a map, and gives a record for each change-log row that is left in it. That also serves restores, whose rows come in any order, and passes over renewals. It has no old values: the logs have none, and writers would pay to store them.
 The reader says how deep the stores lie, since a key alone does not show where a prefix ends.
 
-## Left out
+## Purging tombstones
 
-Tombstones are never removed. A device that is between two pages of its first sync has a cursor older than any horizon, and its arguments do not say when it began.
+**The problem.** After 20,000 deletes, a new device's first sync had 20,000 tombstones, and a store with expiry grew for ever. A horizon alone does not do: a device between two pages of its first sync has a cursor older than any horizon, and its arguments do not say when it began.
+
+**As it stands.** They need not. The horizon's row also has the version that last moved it. A device that has synced since then was let through then, so by induction it began afterwards. The row lies just after the change log, so a sync that catches up reads it for nothing.
+A full page costs one more read, after it. Versions leap, so they cannot measure age: each purge notes a time with a version, and the next that comes `keep` later purges up to that.
+
+| not taken | why |
+|---|---|
+| The version at which a first sync began, in the cursor | Programs store a cursor's two fields, and `changes_since` has no room for a third |
+| Moving the horizon once, to the version that the purge will reach | Every idle device would sync afresh, though it has missed nothing. Now only a first sync that overlaps the purge does |
+| Purging by default | A device of a released program that pages by its cursor alone cannot be told from one that has been away |
+| Taking purged revisions off the counter of changes | Followers watch it, and a program may use it to tell whether anything has changed |
+
+`RecordFeed` found records by their changes, and so would have missed a delete that was purged within one stretch. Mutants: `layers-purge-keeps-cursors`, `layers-purge-ignores-saves`, `layers-feed-misses-purged-delete`.
 
 ## Costs
 

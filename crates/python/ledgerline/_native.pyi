@@ -161,6 +161,12 @@ class RecordStore(Generic[_R]):
     def expire(self, db: Database) -> int:
         """Deletes the records whose time has come, and returns their number."""
 
+    def purge_deleted(self, db: Database, keep: float) -> int:
+        """Removes the traces of records that were deleted at least `keep` ago, and returns their number. Call it regularly.
+
+        A follower that has missed one of those deletes gets `SyncAfresh`.
+        """
+
     def build_indexes(self, db: Database, parallel: int = 16) -> None:
         """Builds the new and changed indexes, beside any writers, and on from where any builder stopped."""
 

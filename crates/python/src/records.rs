@@ -194,6 +194,10 @@ impl RecordStore {
         db.wait(py, async |db| self.inner.expire(db, db.runtime().unix_time()).await)
     }
 
+    fn purge_deleted(&self, py: Python<'_>, db: &Database, keep: Seconds) -> Result<u64> {
+        db.wait(py, async |db| self.inner.purge_deleted(db, db.runtime().unix_time(), keep.0).await)
+    }
+
     #[pyo3(signature = (db, parallel = 16))]
     fn build_indexes(&self, py: Python<'_>, db: &Database, parallel: usize) -> Result<()> {
         db.wait(py, async |db| self.inner.build_indexes(db, parallel).await)

@@ -137,6 +137,17 @@ class Records(Case):
         self.assertEqual((store.expire(db), [it.record is None for it in store.slots(db, [1, 2, 3])]), (1, [True, False, False]))
         self.assertRaises(ll.Refused, self.store(field(0, float, "ends", expiry=True)).save, db, 4, {"ends": 1.5})
 
+    def test_a_purge_spares_new_followers_the_deleted_records_and_refuses_those_that_missed_them(self) -> None:
+        store = self.store()
+        store.save_all(db, {id: {} for id in range(4)})
+        early = store.changes(db).position
+        store.save_all(db, {2: None, 3: None})
+        current = store.changes(db, early).position
+        self.assertEqual([store.purge_deleted(db, keep) for keep in (3600, 3600, 0)], [0, 0, 2])
+        self.assertRaises(ll.SyncAfresh, store.changes, db, early)
+        self.assertEqual(store.changes(db, current).items, [])
+        self.assertEqual(store.changes(db, store.changes(db, limit=1).position).items, [(1, {}, 1)])
+
     def test_a_killed_builder_is_followed_by_another_and_no_device_syncs_again(self) -> None:
         old = self.store()
         for first in range(0, 3000, 500):

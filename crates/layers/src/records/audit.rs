@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::Version;
 
 use super::{
-    COUNTERS, HEADER, Head, MARKS, RECORDS, RECOUNT, RecordId, RecordStore, SINCE, Slot, Stored,
-    Usage,
+    CHANGE_COUNT, COUNTERS, HEADER, Head, MARKS, PURGED, RECORDS, RECOUNT, RecordId, RecordStore,
+    SINCE, Slot, Stored, Usage,
     history::since_in,
     index_state::{RENEWALS, VERSION_COUNTERS},
     totals::Growth,
@@ -21,10 +21,11 @@ impl<R> RecordStore<R> {
     /// total, change and counter, and nothing more.
     pub async fn audit(&self, transaction: &impl Transaction) -> Result<Vec<Slot<R>>> {
         let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
+        let purged = self.purge_progress(transaction).await?.map_or(0, |it| it.revisions);
         let [parts, marks @ ..] =
             [self.key(&RECORDS), self.key(&HEADER), self.key(&RECOUNT), self.key(&SINCE)];
         let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
-        let ignored = [self.key(&MARKS), self.key(&RENEWALS)];
+        let ignored = [self.key(&MARKS), self.key(&RENEWALS), self.key(&PURGED)];
         let since = self.key(&SINCE);
         let since = rows.iter().find(|(key, _)| *key == since).map(|(_, value)| since_in(value));
         let (parts, derived): (Vec<_>, Vec<_>) = rows
@@ -37,9 +38,12 @@ impl<R> RecordStore<R> {
             let why = format!("part {number} of record {id} is left over: see `recount`");
             return Err(Error::Inconsistent(why));
         }
-        self.check_since(since, &slots)?;
+        // The row outlives the records, if they are all purged.
+        if !slots.is_empty() || purged == 0 {
+            self.check_since(since, &slots)?;
+        }
 
-        let mut expected = self.derived_rows(&slots)?;
+        let mut expected = self.derived_rows(&slots, purged)?;
         for (key, value) in derived {
             let (name, expected) = (key.escape_ascii(), expected.remove(&key[..]));
             // The counter of a version that no record has any longer stays, at zero.
@@ -91,9 +95,10 @@ impl<R> RecordStore<R> {
         Ok((slots, leftover))
     }
 
-    fn derived_rows(&self, slots: &[Slot<R>]) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+    /// `purged` is the sum of the purged records' revisions.
+    fn derived_rows(&self, slots: &[Slot<R>], purged: i64) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
         let mut rows = BTreeMap::new();
-        let mut counters = BTreeMap::<_, i64>::new();
+        let mut counters = BTreeMap::from([(self.key(&CHANGE_COUNT), purged)]);
         let due = slots.iter().map(|slot| self.schema.entries(slot.record.as_ref()));
         let (due, mut totals) = (due.collect::<Result<Vec<_>>>()?, Growth::default());
         Self::check_distinct(

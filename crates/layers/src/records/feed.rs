@@ -10,7 +10,7 @@ use ledgerline_client::{
 };
 
 use super::{
-    CHANGE_COUNT, CHANGES, LastSync, RecordStore, Schema, Slot, SyncPosition,
+    CHANGE_COUNT, CHANGES, LastSync, RECORDS, RecordStore, Schema, Slot, SyncPosition,
     slot::{Head, Stored},
 };
 use crate::{
@@ -141,11 +141,14 @@ impl<R> RecordFeed<R> {
     pub async fn next(&mut self) -> Result<RecordChanges<R>, RecordFeedError> {
         let changes = self.feed.next().await?;
         let (mut rows, mut cleared) = (BTreeMap::<&[u8], &[u8]>::new(), Vec::new());
+        // A purge may follow a delete within the stretch, and leaves no change.
+        let mut purged = BTreeMap::new();
+        let is_tombstone = |row: &(_, &[u8])| Head::decode(row.1).is_ok_and(Head::is_deleted);
         for mutation in changes.commits.iter().flat_map(|commit| commit.mutations.iter()) {
             let (key, operand) = (mutation.key, mutation.operand);
             match mutation.kind {
                 MutationKind::Set => _ = rows.insert(key, operand),
-                MutationKind::Clear => _ = rows.remove(key),
+                MutationKind::Clear => purged.extend(rows.remove_entry(key).filter(is_tombstone)),
                 MutationKind::ClearRange => {
                     rows.extract_if(key..operand, |_, _| true).count();
                     cleared.push(KeyRange::new(key.to_vec(), operand.to_vec()));
@@ -155,8 +158,20 @@ impl<R> RecordFeed<R> {
         }
         // A save writes its change and all its parts in one commit, and a restore is within one stretch.
         let mut records = Vec::new();
-        for (key, store) in rows.keys().filter_map(|key| Some((key, self.store_of_change(key)?))) {
-            let id = store.decode_cursor(key)?.id;
+        let mut changed = Vec::new();
+        for (key, store) in rows.keys().filter_map(|key| Some((key, self.store_of(key, CHANGES)?)))
+        {
+            changed.push((store.decode_cursor(key)?.id, store));
+        }
+        for (key, row) in purged {
+            if let Some(store) = self.store_of(key, RECORDS).filter(|_| !rows.contains_key(key))
+                && let Ok((RECORDS, id, 0)) = store.space.unpack(key)
+            {
+                rows.insert(key, row);
+                changed.push((id, store));
+            }
+        }
+        for (id, store) in changed {
             let part = |number| rows.get(&store.part_key(id, number)[..]).copied();
             let missing =
                 || Error::Inconsistent(format!("a change of record {id} came without it"));
@@ -174,13 +189,15 @@ impl<R> RecordFeed<R> {
         Ok(RecordChanges { cleared, records, position: self.feed.position().await? })
     }
 
-    /// The store in whose change log `key` lies, if any.
-    fn store_of_change(&self, key: &[u8]) -> Option<RecordStore<R>> {
+    /// The store in whose records or change log, as `table` says, `key` lies.
+    fn store_of(&self, key: &[u8], table: u16) -> Option<RecordStore<R>> {
         let elements = packed_elements(&key[self.prefix_bytes..])?;
-        let [table, stamp, id] = *elements.get(self.depth..)? else { return None };
-        tuple::unpack::<u16>(table).ok().filter(|&table| table == CHANGES)?;
-        tuple::unpack::<tuple::Versionstamp>(stamp).ok()?;
-        let prefix = &key[..key.len() - table.len() - stamp.len() - id.len()];
+        let [first, second, third] = *elements.get(self.depth..)? else { return None };
+        tuple::unpack::<u16>(first).ok().filter(|&it| it == table)?;
+        if table == CHANGES {
+            tuple::unpack::<tuple::Versionstamp>(second).ok()?;
+        }
+        let prefix = &key[..key.len() - first.len() - second.len() - third.len()];
         Some(RecordStore::with_schema(Subspace::from_bytes(prefix), self.schema.clone()))
     }
 }

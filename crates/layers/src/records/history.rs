@@ -1,8 +1,8 @@
 //! Whether a store's history still passes through a device's cursor.
 //!
 //! Three things bear witness. The cluster tells of restores, imports, write-offs, failovers and forced
-//! recoveries ([`Continuity`]). `destroy` leaves its stamp. And a record's first row is never removed,
-//! and its stamp only rises, so a cursor is of another history if its record is missing or older.
+//! recoveries ([`Continuity`]). `destroy` leaves its stamp. And a record's first row is removed only by a
+//! [purge](super::purge), and its stamp only rises, so a later cursor is of another history if its record is missing or older.
 //!
 //! Most syncs need not look for that stamp. No `destroy` would have left the cursor's own change, nor a row
 //! [`SINCE`] that is older than the cursor, and the page of changes brings one or the other.
@@ -14,7 +14,7 @@ use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
 use super::{
     CHANGES, Change, Cursor, DESTROYED, FORMER_SINCE, HEADER, RecordId, RecordStore, SINCE,
-    WRITERS, restore_tag::RestoreTag,
+    WRITERS, purge::Horizon, restore_tag::RestoreTag,
 };
 use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
 
@@ -100,7 +100,7 @@ impl<R> RecordStore<R> {
         &self,
         tx: &impl Transaction,
         (cursor, synced_at): (Cursor, Option<Version>),
-        destroyed: Option<Versionstamp>,
+        (destroyed, horizon): (Option<Versionstamp>, Option<Horizon>),
         page: &[Change],
     ) -> Result<()> {
         use Continuity::*;
@@ -115,6 +115,9 @@ impl<R> RecordStore<R> {
             holds &= self.continuity(tx, synced_at).await? == Unbroken;
             holds &=
                 cursor.is_of_a_change() || self.continuity(tx, heard_through).await? != Abandoned;
+        }
+        if let Some(horizon) = horizon.filter(|horizon| holds && cursor <= horizon.last) {
+            return horizon.admit((cursor, synced_at));
         }
         if holds && cursor.is_of_a_change() && page.iter().all(|it| it.at.id != cursor.id) {
             holds = Box::pin(self.stamp_of(tx, cursor.id)).await? >= Some(cursor.stamp);

@@ -7,19 +7,21 @@
 //! (RECORDS, id, 1..)         further parts of a long record, which ends in a list of its entries
 //! (INDEXES, index, value, id)
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
+//! (COUNTERS, "purged")       the last deleted record that has been purged, and when
 //! (COUNTERS, "since")        a version after which the store has not been destroyed
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
 //! (COUNTERS, 3, "renewals", index)  changes whenever a build alters entries there, which the change log does not show
 //! (COUNTERS, 4, "built")     how far `build_indexes` has come
 //! (COUNTERS, 4, "destroyed") the stamp of the last `destroy`
+//! (COUNTERS, 4, "purge")     how far `purge_deleted` has come
 //! (COUNTERS, 4, "since")     the same, where releases up to protocol 12 kept it; only read
 //! (RECOUNT)                  a mark, while `recount` runs
 //! (TOTALS, index, value, 0)  a count and a sum
 //! (WRITERS, index, version, .., writer)  no row: only for conflicts between releases
 //! ```
 //!
-//! A deleted record leaves its first row behind, so that devices that sync later learn of it.
+//! A deleted record leaves its first row behind until it is purged, so that devices that sync later learn of it.
 
 mod audit;
 mod batches;
@@ -30,6 +32,7 @@ mod feed;
 mod history;
 mod index_checks;
 mod index_state;
+mod purge;
 mod query;
 mod recount;
 mod reindex;
@@ -81,7 +84,9 @@ const TAKEN: u16 = 8;
 const MARKS: (u16, u16) = (COUNTERS, 4);
 const BUILT: (u16, u16, &str) = (MARKS.0, MARKS.1, "built");
 const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
-/// The first key after the change log, so that a sync which catches up reads it in the same scan.
+const PURGE: (u16, u16, &str) = (MARKS.0, MARKS.1, "purge");
+/// These two are the first keys after the change log, so that a sync which catches up reads them in the same scan.
+const PURGED: (u16, &str) = (COUNTERS, "purged");
 const SINCE: (u16, &str) = (COUNTERS, "since");
 const FORMER_SINCE: (u16, u16, &str) = (MARKS.0, MARKS.1, "since");
 const RECORD_COUNT: (u16, u16) = (COUNTERS, 0);
@@ -128,6 +133,15 @@ impl Cursor {
     /// The place after everything that was committed up to `version`.
     pub fn through(version: Version) -> Self {
         Self { stamp: Versionstamp { version, index: u16::MAX }, id: RecordId::MAX }
+    }
+
+    /// What a tuple holds of it.
+    fn fields(self) -> (u64, u16, RecordId) {
+        (self.stamp.version.0, self.stamp.index, self.id)
+    }
+
+    const fn from_fields((version, index, id): (u64, u16, RecordId)) -> Self {
+        Self { stamp: Versionstamp { version: Version(version), index }, id }
     }
 
     fn is_of_a_change(self) -> bool {

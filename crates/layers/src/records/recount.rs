@@ -18,7 +18,7 @@ impl<R> RecordStore<R> {
     /// It follows the change log to its end, so writers may go on. It takes some dozens of bytes of
     /// memory for each record.
     pub async fn recount(&self, store: &impl Store) -> Result<()> {
-        // Destroying the store removes this mark, and another recount replaces it. A restore may bring it back.
+        // Destroying or purging the store removes this mark, and another recount replaces it. A restore may bring it back.
         let mark = async |tx: &_| {
             Transaction::set_versionstamped_value(tx, self.key(&RECOUNT), BARE_STAMP.into());
             Ok(())
@@ -33,10 +33,11 @@ impl<R> RecordStore<R> {
                     || mark.is_none()
                     || self.continuity(tx, began).await? != Continuity::Unbroken
                 {
-                    let why = "the store was destroyed, restored or recounted during `recount`";
+                    let why =
+                        "the store was destroyed, restored, purged or recounted during `recount`";
                     return Err(Error::Refused(why.into()));
                 }
-                self.recount_page(tx, cursor, &mut counted).await
+                self.recount_page(tx, (cursor, began), &mut counted).await
             };
             cursor = store.transact(step).await?;
             if cursor.is_none() {
@@ -49,10 +50,11 @@ impl<R> RecordStore<R> {
     async fn recount_page(
         &self,
         tx: &impl Transaction,
-        cursor: Option<Cursor>,
+        (cursor, began): (Option<Cursor>, Version),
         counted: &mut BTreeMap<RecordId, Usage>,
     ) -> Result<Option<Cursor>> {
-        let changes = self.scan_changes(tx, Scan::snapshot, (cursor, None), PAGE_RECORDS).await?;
+        let changes =
+            self.scan_changes(tx, Scan::snapshot, (cursor, Some(began)), PAGE_RECORDS).await?;
         for slot in try_join_all(changes.iter().map(|it| self.load(tx, it.at.id))).await? {
             let [begin, end] = [slot.stored.parts(), usize::MAX].map(|n| self.part_key(slot.id, n));
             let beyond = KeyRange::new(begin, end);
@@ -62,11 +64,17 @@ impl<R> RecordStore<R> {
         if let Some(last) = changes.get(PAGE_RECORDS - 1) {
             return Ok(Some(last.at));
         }
+        let changes = self.purge_progress(tx).await?.map_or(0, |it| it.revisions);
+        let purged = Usage { changes, ..Usage::default() };
         // The error is the same at every version, so it is taken away without a conflict.
         for (counter, _) in Usage::default().counters() {
             let key = self.key(&(COUNTERS, counter));
             let stored = tx.scan(Scan::of(KeyRange::single(&key)).snapshot()).await?;
-            let due: i64 = counted.values().map(|it| it.counters()[usize::from(counter)].1).sum();
+            let due: i64 = counted
+                .values()
+                .chain([&purged])
+                .map(|it| it.counters()[usize::from(counter)].1)
+                .sum();
             tx.add(key, due - super::decode_counter(stored.first().map(|row| &row.1))?);
         }
         tx.clear(self.key(&RECOUNT));

@@ -184,6 +184,10 @@ impl Head {
         })
     }
 
+    pub fn is_deleted(self) -> bool {
+        self.length.is_none()
+    }
+
     fn body_bytes(self) -> usize {
         self.length.unwrap_or(0) + self.list_length.unwrap_or(0)
     }

@@ -4,8 +4,8 @@ use futures::future::{Either, join, try_join};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    CHANGES, Change, Cursor, RECORDS, RecordStore, SINCE, history::since_in,
-    restore_tag::RestoreTag,
+    CHANGES, Change, Cursor, PURGED, RECORDS, RecordStore, SINCE, history::since_in,
+    purge::Horizon, restore_tag::RestoreTag,
 };
 use crate::{Error, Prefetch, Result, Scan, Transaction, tuple};
 
@@ -98,7 +98,17 @@ impl<R> RecordStore<R> {
             None => Either::Right(tx.scan(scan)),
         };
         let (mut rows, past) = try_join(rows, self.past(tx)).await?;
-        let since = rows.pop_if(|(key, _)| *key == since_key).and_then(|row| since_in(&row.1));
+        let is_at_end = rows.len() < rows_max && !has_written;
+        let since = rows.pop_if(|(key, _)| *key == since_key);
+        let purged_key = self.key(&PURGED);
+        let mut purged = rows.pop_if(|(key, _)| *key == purged_key);
+        let has_any = cursor.is_some_and(|it| it.stamp.version > Version(0));
+        if has_any && !is_at_end && since.is_none() && purged.is_none() {
+            let row = tx.scan(isolation(Scan::of(KeyRange::single(&purged_key))));
+            purged = Box::pin(row).await?.pop();
+        }
+        let since = since.and_then(|row| since_in(&row.1));
+        let horizon = purged.filter(|_| has_any).map(|row| Horizon::decode(&row.1)).transpose()?;
         let mut changes: Vec<_> =
             rows.iter().map(|row| self.decode_change(row)).collect::<Result<_>>()?;
         if let Some(cursor) = cursor {
@@ -108,7 +118,7 @@ impl<R> RecordStore<R> {
                 true => None,
                 false => Box::pin(self.destroyed_at(tx, (cursor, synced_at))).await?,
             };
-            self.check_cursor(tx, (cursor, synced_at), destroyed, &changes).await?;
+            self.check_cursor(tx, (cursor, synced_at), (destroyed, horizon), &changes).await?;
             changes.retain(|change| change.at != cursor);
             changes.truncate(limit);
         }

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use ledgerline_protocol::{Version, Versionstamp};
+use ledgerline_protocol::Version;
 
 use super::Cursor;
 use crate::{Error, Result, tuple};
@@ -16,10 +16,7 @@ pub struct SyncPosition(LastSync);
 
 impl SyncPosition {
     /// That of a follower which has seen nothing.
-    pub const START: Self = {
-        let stamp = Versionstamp { version: Version(0), index: 0 };
-        Self((Cursor { stamp, id: 0 }, Version(0)))
-    };
+    pub const START: Self = Self((Cursor::from_fields((0, 0, 0)), Version(0)));
 }
 
 impl From<LastSync> for SyncPosition {
@@ -37,8 +34,8 @@ impl From<SyncPosition> for LastSync {
 /// Followers keep this text across releases.
 impl fmt::Display for SyncPosition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Cursor { stamp, id }, synced_at) = self.0;
-        f.write_str(&hex::encode(tuple::pack(&(stamp.version.0, stamp.index, id, synced_at.0))))
+        let ((version, index, id), synced_at) = (self.0.0.fields(), self.0.1);
+        f.write_str(&hex::encode(tuple::pack(&(version, index, id, synced_at.0))))
     }
 }
 
@@ -49,7 +46,6 @@ impl FromStr for SyncPosition {
         let fields = hex::decode(text).ok().and_then(|packed| tuple::unpack(&packed).ok());
         let (version, index, id, synced_at) = fields
             .ok_or_else(|| Error::Refused("that is no position in a store's changes".into()))?;
-        let stamp = Versionstamp { version: Version(version), index };
-        Ok(Self((Cursor { stamp, id }, Version(synced_at))))
+        Ok(Self((Cursor::from_fields((version, index, id)), Version(synced_at))))
     }
 }

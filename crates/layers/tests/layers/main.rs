@@ -3,6 +3,7 @@
 mod accounts;
 mod cases;
 mod interleavings;
+mod purges;
 mod queries;
 
 use std::{sync::mpsc, thread, time::Duration};

@@ -12,6 +12,7 @@ use ledgerline_layers::{
     Error,
     blobs::{BlobStore, Upload},
     jobs::JobQueue,
+    records::{RecordFeed, Schema},
 };
 use ledgerline_sim::{cluster::Cluster, scenario::Scenario, world::Latency};
 use ledgerline_stories::{SECOND, application, stage};
@@ -71,6 +72,53 @@ fn expiry_takes_every_record_that_is_due_and_none_that_was_renewed() {
 fn feeds_of_records_keep_exact_copies_while_machines_fail() {
     on_five_machines(async |cluster, db| {
         models::feeds::copies_end_as_their_stores_do(db, cluster).await
+    });
+}
+
+#[test]
+fn copies_stay_exact_while_tombstones_are_purged_and_machines_fail() {
+    on_five_machines(async |cluster, db| {
+        models::purges::copies_stay_exact_beside_purges(db, cluster).await
+    });
+}
+
+#[test]
+fn a_purge_spares_a_record_that_is_saved_again() {
+    super::run(async |db| {
+        let (store, account) = (&accounts::<2>(), &Account::<2> { name: 1, expires: 0 });
+        for delay in 0..40 {
+            commit(&db, async |tx| store.save(tx, 1, account).await).await;
+            commit(&db, async |tx| store.delete(tx, 1).await).await;
+            let purge = async {
+                db.runtime().sleep(delay * SECOND / 10_000).await;
+                store.purge_deleted(&db, NOW, NOW).await.unwrap();
+            };
+            join(purge, commit(&db, async |tx| store.save(tx, 1, account).await)).await;
+            assert_eq!(commit(&db, stored).await.len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_feed_gives_a_delete_that_has_been_purged() {
+    super::run(async |db| {
+        let (store, account) = (&accounts::<2>(), &Account::<2> { name: 1, expires: 0 });
+        let start = db.run(|tx| tx.read_version()).await.unwrap();
+        commit(&db, async |tx| store.save(tx, 1, account).await).await;
+        commit(&db, async |tx| store.delete(tx, 1).await).await;
+        assert_eq!(store.purge_deleted(&db, NOW, NOW).await.unwrap(), 1);
+        let end = db.run(|tx| tx.read_version()).await.unwrap();
+        db.runtime().sleep(SECOND).await;
+
+        let (schema, space) = (Schema::<Account>::of(), "accounts".into());
+        let (mut feed, mut last) = (RecordFeed::new(&db, schema, (&space, 0), start), None);
+        loop {
+            let mut changes = feed.next().await.unwrap();
+            last = changes.records.pop().or(last);
+            if changes.position.version() >= end {
+                break assert!(last.is_some_and(|it| it.slot.record.is_none()));
+            }
+        }
     });
 }
 

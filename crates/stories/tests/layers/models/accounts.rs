@@ -49,7 +49,7 @@ impl<const RELEASE: u8> Record for Account<RELEASE> {
     }
 }
 
-type Model = BTreeMap<RecordId, Account>;
+pub type Model = BTreeMap<RecordId, Account>;
 
 /// A call, and what it answered.
 #[derive(Debug)]
@@ -131,7 +131,7 @@ pub async fn stored(tx: &Transaction) -> Result<Model> {
     stored_in(&accounts(), tx).await
 }
 
-async fn stored_in(store: &RecordStore<Account>, tx: &Transaction) -> Result<Model> {
+pub async fn stored_in(store: &RecordStore<Account>, tx: &Transaction) -> Result<Model> {
     let slots = store.audit(tx).await?;
     Ok(slots.into_iter().filter_map(|slot| Some((slot.id, slot.record?))).collect())
 }

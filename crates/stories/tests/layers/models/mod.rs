@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod blobs;
 pub mod feeds;
 pub mod jobs;
+pub mod purges;
 
 use std::{cell::Cell, time::Duration};
 
