@@ -138,6 +138,10 @@ impl Session {
     }
 
     pub fn on_error(&mut self, code: Code) -> Started {
+        if self.attempt.check() == Err(Code::TIMED_OUT) {
+            // The client does not know of this timeout, and would leave the attempt out of its report.
+            drop(self.client.on_error(Error::TimedOut));
+        }
         self.attempt.check()?;
         let deadline = self.attempt.deadline();
         self.cancel();

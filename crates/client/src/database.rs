@@ -68,6 +68,12 @@ impl Database {
         self.cluster().locations.set_zone(zone);
     }
 
+    /// Has the cluster told of the transactions that have a [tag](Options::tag) or are slow, for `ledgerline top` and
+    /// the metrics. It holds for every handle on this connection. `open` and the C library have called it.
+    pub fn report_transactions(&self) {
+        self.cluster().reporter.turn_on();
+    }
+
     pub fn options(&self) -> &Options {
         &self.options
     }

@@ -47,6 +47,7 @@ impl Database {
             true => Self::connect_to_site(real::runtime(tls), cluster),
             false => Self::connect(real::runtime(tls), cluster),
         };
+        database.report_transactions();
         database.wait_for_standby(is_set(DURABILITY_VARIABLE, "remote"));
         let zone = std::env::var(ZONE_VARIABLE).ok().filter(|zone| !zone.is_empty());
         database.set_zone(zone.map(Zone::new));

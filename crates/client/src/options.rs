@@ -29,7 +29,7 @@ pub struct Options {
     pub bypass_unreadable: bool,
     /// Keeps scans from pushing other rows out of the servers' caches. For a pass over much data.
     pub bulk_scans: bool,
-    /// The name under which `ledgerline top` and the metrics count its commits.
+    /// The name under which `ledgerline top` and the metrics count its commits, and show where its time goes.
     pub tag: Option<crate::Tag>,
 }
 

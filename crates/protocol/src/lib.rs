@@ -30,6 +30,7 @@ pub mod snapshots;
 pub mod status;
 pub mod stored;
 pub mod tag;
+pub mod tally;
 pub mod tenants;
 pub mod version_line;
 

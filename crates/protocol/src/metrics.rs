@@ -26,6 +26,8 @@ pub struct NodeMetrics {
     pub stages: BTreeMap<String, Timings>,
     /// Those that have connected in the last minute or are connected now.
     pub clients: BTreeMap<ClientName, Usage>,
+    /// What those clients have told this node. [`Self::since`] leaves it as it is.
+    pub transactions: BTreeMap<ClientName, crate::tally::Told>,
     /// What each tenant stores. Only the distributor's node measures that.
     pub stored_bytes: BTreeMap<String, u64>,
 }
@@ -116,7 +118,7 @@ pub struct Timings {
 impl NodeMetrics {
     /// Removes all that names a tenant, a host or a tag.
     pub fn hide_clients(&mut self) {
-        (self.clients, self.stored_bytes) = Default::default();
+        (self.clients, self.transactions, self.stored_bytes) = Default::default();
     }
 
     /// The totals of the interval since `earlier`. `None` if no time has passed, or if the node

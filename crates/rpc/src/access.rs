@@ -19,12 +19,12 @@ use ledgerline_protocol::{
     },
     metrics::Usage,
     tag::Tag,
+    tally::TAGS_MAX,
     tenants::Rights,
 };
 use parking_lot::Mutex;
 
-/// A client's further tags are not counted apart.
-const TAGS_MAX: usize = 32;
+use crate::reports::Reports;
 
 /// It is fixed for the life of a connection. To change a tenant's rights, hang up on it, which also ends its streams.
 #[derive(Clone, Default)]
@@ -54,6 +54,7 @@ pub struct Meter {
     waited_micros: AtomicU64,
     tenant_bytes: Option<Arc<AtomicU64>>,
     by_tag: Mutex<BTreeMap<Tag, Usage>>,
+    pub reports: Mutex<Reports>,
 }
 
 impl Meter {

@@ -27,6 +27,7 @@ mod outbox;
 mod pacing;
 mod quota;
 mod replies;
+mod reports;
 mod slots;
 mod time_slice;
 

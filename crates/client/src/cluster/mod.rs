@@ -19,6 +19,7 @@
 //! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
 //! | `watches` | the watches that wait, of which equal ones share a request |
 //! | `dispatch` | the reads in flight, and those that are `gathering` for a packet |
+//! | `reporter` | what the cluster has not been told yet of how transactions went |
 
 mod any_node;
 mod commits;
@@ -35,6 +36,7 @@ mod pipeline;
 mod read_queue;
 mod read_versions;
 mod reply;
+mod reporter;
 mod request;
 mod server;
 mod shard_map;
@@ -54,6 +56,7 @@ pub use locations::Location;
 pub(crate) use other_site::Failover;
 use parking_lot::Mutex;
 pub(crate) use read_versions::ReadVersion;
+pub(crate) use reporter::Reporter;
 pub(crate) use request::ScanPart;
 pub(crate) use storage::Wanted;
 pub(crate) use turns::TurnWait;
@@ -78,6 +81,7 @@ pub(crate) struct Cluster {
     pub shard_map: ShardMap,
     pub watches: Watches,
     pub other_site: OtherSite,
+    pub reporter: Reporter,
     pipeline: Pipeline,
 }
 
@@ -113,6 +117,7 @@ impl Cluster {
             storage,
             shard_map,
             watches,
+            reporter: Reporter::default(),
             pipeline,
         }
     }
@@ -150,6 +155,7 @@ impl Cluster {
             self.adopt_views().boxed(),
             self.commits.resolve_commits_in_doubt().boxed(),
             links::watch_links(&self.pipeline).boxed(),
+            self.reporter.run(&self.pipeline).boxed(),
         ];
         self.serve_requests_and(loops).await;
     }

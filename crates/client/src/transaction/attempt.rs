@@ -33,6 +33,7 @@ pub(super) struct Attempt {
     /// Set if reads may go to a snapshot.
     pub source: Option<Arc<Source>>,
     pub is_retry: bool,
+    pub is_tallied: bool,
     /// Whether the read version was asked for before the client left its first cluster's history.
     is_of_first_history: bool,
     /// The turn for which the read version must wait.

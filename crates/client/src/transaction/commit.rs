@@ -51,7 +51,10 @@ impl Transaction {
         claims.on_commit();
         match self.prepare(seal) {
             Ok(Some(sealed)) => Box::pin(sealed.commit()),
-            Ok(None) => Box::pin(ready(Ok(None))),
+            Ok(None) => {
+                self.shared.tally_attempt(&mut self.state(), None);
+                Box::pin(ready(Ok(None)))
+            }
             Err(error) => {
                 let attempt = &mut self.state().attempt;
                 if let Phase::Open = attempt.phase {
@@ -244,6 +247,7 @@ impl Sealed {
             context.cluster().read_versions.on_committed(stamp.version);
         }
         let result = outcome.clone().map_err(|rejection| rejection.error);
+        context.tally_attempt(result.as_ref().err());
         let (read_version, mut values) = watched.unwrap_or_default();
         for watch in watches.into_iter().rev() {
             let from =

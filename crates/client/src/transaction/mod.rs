@@ -17,6 +17,7 @@ mod retry;
 mod retry_delay;
 mod spans;
 mod state;
+mod timesheet;
 mod waits;
 mod writes;
 
@@ -272,7 +273,8 @@ impl Transaction {
         prepare: impl FnOnce(CallContext, &mut Attempt, &Options) -> Result<P>,
     ) -> Result<P> {
         let state = &mut *self.state();
-        let context = self.context(state)?;
+        let context = self.context(state);
+        let context = context.inspect_err(|error| self.shared.tally_attempt(state, Some(error)))?;
         state.attempt.check_open()?;
         prepare(context, &mut state.attempt, &state.options)
     }
@@ -281,6 +283,9 @@ impl Transaction {
         let deadline = state.options.timeout.map(|timeout| state.begun + timeout);
         if deadline.is_some_and(|deadline| self.shared.runtime().now() >= deadline) {
             return Err(Error::TimedOut);
+        }
+        if state.options.tag.is_some() && self.shared.cluster().reporter.is_on() {
+            self.shared.listeners.timesheet.keep();
         }
         let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
         let (shared, bulk_scans) = (self.shared.clone(), state.options.bulk_scans);

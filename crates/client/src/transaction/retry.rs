@@ -24,6 +24,7 @@ impl Transaction {
         let claims = &mut self.shared.claims.lock();
         let state = &mut *self.state();
         state.attempt.fail_waiters(&error);
+        self.shared.tally_attempt(state, Some(&error));
         let prepared = self.next_attempt(state, error).and_then(|delay| {
             claims.on_new_attempt();
             Ok((self.context(state)?, delay))
@@ -80,6 +81,7 @@ impl Transaction {
         let source = state.attempt.source.take();
         *state = State::new(self.shared.runtime(), self.shared.defaults, state.attempt_number + 1);
         state.attempt.stay_at(source);
+        self.shared.listeners.timesheet.reset();
     }
 
     /// How many attempts came before this one.

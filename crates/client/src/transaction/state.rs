@@ -33,6 +33,7 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub options: Options,
     pub begun: Instant,
+    pub tallied_until: Instant,
     pub retries: Retries,
     /// Tells the futures of earlier attempts that they are too late.
     pub attempt_number: u64,
@@ -62,6 +63,19 @@ impl Shared {
     pub fn runtime(&self) -> &Runtime {
         self.cluster().runtime()
     }
+
+    /// Reports the present attempt, unless that has been done.
+    pub fn tally_attempt(&self, state: &mut State, error: Option<&Error>) {
+        let (reporter, sheet) = (&self.cluster().reporter, &self.listeners.timesheet);
+        if !reporter.is_on() || std::mem::replace(&mut state.attempt.is_tallied, true) {
+            return;
+        }
+        let now = self.runtime().now();
+        if let Some(tally) = sheet.close(now - state.begun, now - state.tallied_until, error) {
+            state.tallied_until = now;
+            reporter.add(state.options.tag, &tally);
+        }
+    }
 }
 
 impl State {
@@ -70,6 +84,7 @@ impl State {
         Self {
             options,
             begun,
+            tallied_until: begun,
             retries: Retries::NONE,
             attempt_number,
             attempt: Attempt::default(),
@@ -98,7 +113,11 @@ impl CallContext {
                     let runtime = self.shared.runtime();
                     let timer =
                         timer.get_or_insert_with(|| runtime.sleep(deadline - runtime.now()));
-                    timer.poll_unpin(cx).map(|()| Err(Error::TimedOut))
+                    timer.poll_unpin(cx).map(|()| {
+                        stopwatch = None;
+                        self.tally_attempt(Some(&Error::TimedOut));
+                        Err(Error::TimedOut)
+                    })
                 }
                 (poll, _) => poll,
             }
@@ -111,6 +130,13 @@ impl CallContext {
         let waiter =
             Waiter { listeners, runtime: self.shared.runtime(), attempt: self.attempt_number };
         Some(Stopwatch::start(waiter, version, step))
+    }
+
+    pub fn tally_attempt(&self, error: Option<&Error>) {
+        let state = &mut *self.shared.state.lock();
+        if state.attempt_number == self.attempt_number {
+            self.shared.tally_attempt(state, error);
+        }
     }
 
     /// Fails if the operation's attempt is over.

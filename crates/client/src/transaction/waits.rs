@@ -1,7 +1,7 @@
 //! Explains a slow transaction, by what it waited for.
 //!
 //! Each transaction has a `tracing` span, and each wait a child of it, at the level `TRACE`. Without a subscriber for
-//! those, or an observer, nothing is timed.
+//! those, an observer or a timesheet, nothing is timed.
 
 use std::{sync::OnceLock, task::Context, time::Duration};
 
@@ -9,6 +9,7 @@ use futures::FutureExt;
 use ledgerline_runtime::{Instant, Runtime};
 use tracing::{Span, trace_span};
 
+use super::timesheet::Timesheet;
 use crate::{Pending, Version, cluster::ReadVersion};
 
 /// One wait of a transaction. Those of concurrent reads overlap.
@@ -27,11 +28,16 @@ type Observer = Box<dyn Fn(Wait) + Send + Sync>;
 pub(super) struct Listeners {
     span: Span,
     observer: OnceLock<Observer>,
+    pub timesheet: Timesheet,
 }
 
 impl Listeners {
     pub fn new() -> Self {
-        Self { span: trace_span!("transaction"), observer: OnceLock::new() }
+        Self {
+            span: trace_span!("transaction"),
+            observer: OnceLock::new(),
+            timesheet: Timesheet::default(),
+        }
     }
 
     pub fn observe(&self, observer: Observer) {
@@ -39,7 +45,7 @@ impl Listeners {
     }
 
     pub fn are_present(&self) -> bool {
-        !self.span.is_disabled() || self.observer.get().is_some()
+        !self.span.is_disabled() || self.observer.get().is_some() || self.timesheet.is_kept()
     }
 }
 
@@ -94,16 +100,19 @@ impl<'a> Step<'a> {
     fn begin(waiter: Waiter<'a>, name: &'static str) -> Self {
         let (parent, attempt) = (&waiter.listeners.span, waiter.attempt);
         let _span = trace_span!(parent: parent, "wait", step = name, attempt);
-        Self { waiter, name, began: waiter.runtime.now(), _span }
+        let began = waiter.runtime.now();
+        waiter.listeners.timesheet.on_wait_begun(began);
+        Self { waiter, name, began, _span }
     }
 }
 
 impl Drop for Step<'_> {
     fn drop(&mut self) {
         let Waiter { listeners, runtime, attempt } = self.waiter;
+        let now = runtime.now();
+        listeners.timesheet.on_wait_ended(self.name, now);
         if let Some(observer) = listeners.observer.get() {
-            let took = runtime.now() - self.began;
-            observer(Wait { step: self.name, attempt, took });
+            observer(Wait { step: self.name, attempt, took: now - self.began });
         }
     }
 }

@@ -35,6 +35,10 @@ pub struct GetFounding;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExchangeStandings(pub Standing);
 
+/// To any node, which adds it to its metrics: what has happened since the client's last report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportTransactions(pub crate::tally::Tallies);
+
 /// To any node: its own metrics.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMetrics;

@@ -222,4 +222,5 @@ requests! {
     94 Operator Call   snapshots::ReadBackSnapshot => Result<Option<crate::Key>, storage::ReadError>;
 
     100 Operator Call  control::ConfirmStart => bool;
+    110 Client   Call  control::ReportTransactions => ();
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use super::{
     Request,
     changes::{Changes, FollowChanges, HoldChanges, TooFarBehind},
-    control::{FollowView, GetFounding, GetMetrics, GetStatus},
+    control::{FollowView, GetFounding, GetMetrics, GetStatus, ReportTransactions},
     log::ConfirmUnsealed,
     proxy::{Abort, Commit, CommitOutcome, GetReadVersion, ResolveCommits},
     resolver::AwaitTurn,
@@ -79,6 +79,8 @@ macro_rules! checked {
 
 checked! {
     GetFounding: |_, _| Ok(());
+    // It is counted under the name of the connection.
+    ReportTransactions: |_, _| Ok(());
     ConfirmUnsealed: |_, _| Ok(());
     // To fence another's attempt takes its id: 128 random bits, which no reply shows.
     ResolveCommits: |_, _| Ok(());

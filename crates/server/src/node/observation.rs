@@ -100,6 +100,7 @@ impl Node {
             hot_prefixes: Vec::new(),
             counters: self.host.metrics.counters(),
             clients: self.tenants.usage(),
+            transactions: self.tenants.transactions(),
             stored_bytes: self.tenants.stored_bytes(),
             stages: self.host.metrics.timings(),
         }

@@ -16,8 +16,8 @@ use ledgerline_protocol::{
         control::{
             AskAboutRun, Complain, Configure, ConfirmStart, DeclareLost, ExchangeStandings,
             FindController, FollowView, GetFounding, GetMetrics, GetStatus, Heartbeat, Identify,
-            Identity, Learn, Padding, Probe, ReportDistribution, Seek, StillAlive, Survey,
-            TimeSample,
+            Identity, Learn, Padding, Probe, ReportDistribution, ReportTransactions, Seek,
+            StillAlive, Survey, TimeSample,
         },
         coordinator::{AskCoordinator, Question},
         log::{ReadDropped, Seal},
@@ -251,6 +251,12 @@ impl Node {
                 watchdog::on_still_alive(host, notice);
                 reply.send(&());
             }),
+            ReportTransactions::TAG => {
+                incoming.call().map(|(ReportTransactions(report), reply)| {
+                    reply.meter().inspect(|it| it.reports.lock().add(host.runtime.now(), &report));
+                    reply.send(&());
+                })
+            }
             Padding::TAG => incoming.call().map(|(Padding(_), reply)| reply.send(&())),
             Seek::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })

@@ -36,6 +36,7 @@ use ledgerline_protocol::{
     },
     metrics::{ClientName, Usage},
     site::SiteRole,
+    tally::Told,
     tenants::{LEASE, Rights, STAMP_KEY, Starts, Tenant},
 };
 use ledgerline_rpc::{Access, Incoming, Meter};
@@ -201,6 +202,15 @@ impl Tenants {
             for (tag, usage) in tagged.chain([(None, meter.usage())]) {
                 all.insert(ClientName { tag, ..name.clone() }, usage);
             }
+        }
+        all
+    }
+
+    pub fn transactions(&self) -> BTreeMap<ClientName, Told> {
+        let (mut all, now) = (BTreeMap::new(), self.host.runtime.now());
+        for (name, (meter, _)) in &*self.meters.borrow() {
+            let named = |(tag, told)| (ClientName { tag, ..name.clone() }, told);
+            all.extend(meter.reports.lock().told(now).map(named));
         }
         all
     }

@@ -131,6 +131,8 @@ fn cluster(samples: &Samples, status: &Status, keys: Keys) -> Value {
     cluster["tenants"] = json!(tenants[..tenants.len().min(CLIENTS_MAX)]);
     let clients = top::rows(recent.values(), Clone::clone);
     cluster["clients"] = json!(clients[..clients.len().min(CLIENTS_MAX)]);
+    let transactions = top::transactions::rows(recent.values());
+    cluster["transactions"] = json!(transactions[..transactions.len().min(CLIENTS_MAX)]);
     cluster["conflicts"] = conflicts(status, keys);
     cluster
 }

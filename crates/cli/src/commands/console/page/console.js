@@ -8,7 +8,7 @@ const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
 const HISTORY_SECONDS = 900;
 /** These need some node's answer. */
-const CLUSTER_PANELS = ["machines", "commit", "hot", "conflicts", "data", "backup", "snapshots", "clients"];
+const CLUSTER_PANELS = ["machines", "commit", "hot", "conflicts", "data", "backup", "snapshots", "clients", "transactions"];
 
 const byId = (id) => document.getElementById(id);
 const showPlots = createPlots(byId("plots"));

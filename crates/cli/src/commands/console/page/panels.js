@@ -217,6 +217,19 @@ export function clients({ cluster }) {
   return table(["Tenant", "Host", "Tag", "#Reads/s", "#Read/s", "#Commits/s", "#Written/s", "#Conflicts/s", "#Denied/s", "#Waiting", "#Stored"], rows);
 }
 
+/** @param {{ cluster: { transactions: Record<string, any>[] } }} state */
+export function transactions({ cluster }) {
+  if (!cluster.transactions.length) return note("No client has told of any.");
+  const rows = cluster.transactions.map((it) => [
+    it.tenant ?? "(none)",
+    it.tag ?? "(none)",
+    ...[it.attempts, it.slow, it.too_old, it.conflicts, it.timed_out].map(count),
+    latency(it.mean_seconds),
+    it.spent_on,
+  ]);
+  return table(["Tenant", "Tag", "#Attempts", "#Slow", "#Too old", "#Conflicts", "#Timed out", "#Mean", "Spent on"], rows);
+}
+
 export function recoveries({ recoveries, time }) {
   if (!recoveries.length) return note("None that the present controller knows of.");
   const rows = recoveries.map((it) => [

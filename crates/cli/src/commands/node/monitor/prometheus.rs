@@ -3,8 +3,9 @@
 use std::fmt;
 
 use ledgerline_protocol::{
-    metrics::{NodeMetrics, Timings, Usage},
+    metrics::{ClientName, NodeMetrics, Timings, Usage},
     status::{NodeReport, Status, health, upgrade},
+    tally::Tally,
 };
 use ledgerline_server::Observation;
 use prometheus_client::{
@@ -58,6 +59,7 @@ impl Collector for Scrape {
         }
         page.work(&node.metrics)?;
         page.clients(&node.metrics)?;
+        page.transactions(&node.metrics)?;
         page.node(&node.report)?;
         let lag = node.standby.as_ref().and_then(|it| it.lag).unwrap_or_default();
         let help = "How far behind a standby is, at its sequencer's node. Zero elsewhere.";
@@ -144,6 +146,36 @@ impl Page<'_> {
         counter("client_wait_seconds", "How long its requests were held back.", |it| {
             it.waited_micros as f64 / 1e6
         })
+    }
+
+    fn transactions(&mut self, metrics: &NodeMetrics) -> fmt::Result {
+        type Parts = Vec<(&'static str, f64)>;
+        let mut counter = |name, help, label, parts: fn(&Tally) -> Parts| {
+            let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+            for (ClientName { tenant, host, tag }, told) in &metrics.transactions {
+                let tag = tag.map(|tag| tag.to_string()).unwrap_or_default();
+                let tenant = tenant.as_deref().unwrap_or("");
+                for (part, value) in parts(&told.ever) {
+                    family
+                        .encode_family(&[
+                            ("tenant", tenant),
+                            ("host", host),
+                            ("tag", &tag),
+                            (label, part),
+                        ])?
+                        .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+                }
+            }
+            Ok(())
+        };
+        let help = "Attempts that had a tag or were slow, as their clients tell. The other kinds are among `all`.";
+        counter("transaction_attempts", help, "kind", |it| {
+            let counts = [it.attempts, it.slow, it.too_old, it.conflicts, it.timed_out];
+            let kinds = ["all", "slow", "too_old", "conflict", "timed_out"];
+            kinds.into_iter().zip(counts.map(|count| count as f64)).collect()
+        })?;
+        let help = "What the time of those attempts went to.";
+        counter("transaction_seconds", help, "step", |it| it.steps().collect())
     }
 
     fn node(&mut self, report: &NodeReport) -> fmt::Result {

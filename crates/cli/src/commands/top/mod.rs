@@ -1,5 +1,7 @@
 //! `ledgerline top`: who is using the cluster.
 
+pub mod transactions;
+
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
@@ -136,8 +138,10 @@ impl Top {
             sizes.insert(name, bytes);
         }
         let tenants = tenant_rows(&nodes, sizes);
+        let transactions = transactions::rows(&nodes);
         if self.json {
-            return Ok(say!("{:#}", json!({"tenants": tenants, "clients": clients}))?);
+            let all = json!({"tenants": tenants, "clients": clients, "transactions": transactions});
+            return Ok(say!("{all:#}")?);
         }
         let headings = [
             "TENANT",
@@ -152,16 +156,27 @@ impl Top {
             "WAITING",
             "STORED",
         ];
-        let cells = tenants.iter().chain(&clients).map(Row::cells);
-        let lines = Vec::from_iter([headings.map(String::from)].into_iter().chain(cells));
-        let widths: [_; 11] =
-            std::array::from_fn(|at| lines.iter().map(|it| it[at].len()).max().unwrap_or(0));
-        for line in &lines {
-            let padded = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
-            say!("{}", Vec::from_iter(padded).join("  ").trim_end())?;
+        say_table(headings, tenants.iter().chain(&clients).map(Row::cells))?;
+        if !transactions.is_empty() {
+            say!("\nTransactions that have a tag or were slow, in the last minute:")?;
+            say_table(transactions::HEADINGS, transactions.iter().map(transactions::Row::cells))?;
         }
         Ok(())
     }
+}
+
+fn say_table<const COLUMNS: usize>(
+    headings: [&str; COLUMNS],
+    cells: impl Iterator<Item = [String; COLUMNS]>,
+) -> Result<()> {
+    let lines = Vec::from_iter([headings.map(String::from)].into_iter().chain(cells));
+    let widths: [_; COLUMNS] =
+        std::array::from_fn(|at| lines.iter().map(|it| it[at].len()).max().unwrap_or(0));
+    for line in &lines {
+        let padded = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        say!("{}", Vec::from_iter(padded).join("  ").trim_end())?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
