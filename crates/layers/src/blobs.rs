@@ -189,13 +189,15 @@ impl BlobStore {
             let rows = self.database.run(|tx| tx.get_range(scan.clone())).await?.rows;
             let Some((last, _)) = rows.last() else { return Ok(swept) };
             range.begin = key_after(last);
+            let mut removals = Vec::new();
             for (key, began) in rows {
                 if Duration::from_millis(unpack(&began)?) <= latest {
                     let (_, id): (u16, Id) = self.space.unpack(&key)?;
-                    let abandon = |tx| async move { self.abandon(&tx, id).await };
-                    swept += u64::from(self.database.try_run(abandon).await?);
+                    let abandon = move |tx| async move { self.abandon(&tx, id).await };
+                    removals.push(self.database.try_run(abandon));
                 }
             }
+            swept += try_join_all(removals).await?.into_iter().map(u64::from).sum::<u64>();
         }
     }
 

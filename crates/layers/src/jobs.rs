@@ -141,10 +141,13 @@ impl JobQueue {
                 self.database.try_run(|tx| async move { self.look(&tx, limit, lease).await });
             let (next_due, woken) = match look.await? {
                 Found::Jobs(leases) => return Ok(leases),
-                Found::Nothing { .. } if is_last => return Ok(Vec::new()),
                 Found::Nothing { next_due, woken } => (next_due, woken),
             };
             let wait = Duration::from_micros(next_due.saturating_sub(self.after(Duration::ZERO)));
+            // A claim that has only made dead letters may have left jobs that are due.
+            if is_last && !wait.is_zero() {
+                return Ok(Vec::new());
+            }
             let left = patience.saturating_sub(runtime.now() - began);
             if let Ok(Err(error)) = runtime.timeout(wait.min(left).min(WAIT_MAX), woken).await
                 && error.kind() == ErrorKind::Fatal
@@ -176,13 +179,16 @@ impl JobQueue {
         let (mut leases, mut dead, mut rows) = (Vec::new(), 0, Vec::new());
         while leases.len() < limit && dead < DEAD_PER_CLAIM_MAX {
             if rows.is_empty() {
-                let scan = Scan::new(begin, end.clone()).limit(self.spread.saturating_mul(limit));
+                // It reads only as far as the run that it has drawn, and draws again if there are fewer.
+                let draw = |runs| self.database.runtime().random_below(runs);
+                let drawn = draw(self.spread);
+                let scan = Scan::new(begin, end.clone()).limit((drawn + 1).saturating_mul(limit));
                 rows = transaction.snapshot().get_range(scan).await?.rows;
                 let Some((last, _)) = rows.last() else { break };
                 begin = key_after(last);
                 // Runs that began anywhere would overlap twice as often.
-                let run = self.database.runtime().random_below(rows.len().div_ceil(limit));
-                rows.rotate_left(run * limit);
+                let runs = rows.len().div_ceil(limit);
+                rows.rotate_left(if drawn < runs { drawn } else { draw(runs) } * limit);
             }
             let next = rows.drain(..rows.len().min(limit - leases.len()));
             let deliveries =

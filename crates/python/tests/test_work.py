@@ -2,6 +2,7 @@
 
 import io
 import random
+import time
 from collections.abc import Iterator
 
 import ledgerline as ll
@@ -69,6 +70,15 @@ class Jobs(Case):
         self.assertEqual([it.id for it in jobs.dead_letters(db, after=ids[1])], ids[2:])
         self.assertEqual([jobs.revive(db, ids[0]), jobs.discard(db, ids[0]), jobs.discard(db, ids[1])], [True, False, True])
         self.assertEqual(jobs.take(600).job.id, ids[0])
+
+    def test_a_job_is_found_behind_any_number_that_have_died(self) -> None:
+        jobs = ll.JobQueue(db, self.name, deliveries_max=1, spread=1)
+        db.run(lambda tx: [jobs.push(tx, b"dies") for _ in range(200)])
+        for _ in range(2):
+            jobs.claim_many(db, 100, 1)
+        time.sleep(1)
+        jobs.push(db, b"lives")
+        self.assertEqual(len(jobs.take_many(1, 600, timeout=0)), 1)
 
     def test_bad_jobs_are_refused(self) -> None:
         jobs = ll.JobQueue(db, self.name)
