@@ -15,6 +15,7 @@ use serde::Deserialize;
 use super::disk::{self, Disk};
 use super::machine::{Machine, Node};
 use super::s3::{CREDENTIALS, S3Server};
+use super::wide;
 
 /// Small shards and quick replacement, so that data is always on the move.
 const TUNING: &str = "--shard-size 1MiB --replace-after 4s";
@@ -24,6 +25,7 @@ pub const DISK_RESERVE_BYTES: u64 = 64 << 20;
 pub struct Status {
     pub available: bool,
     pub healthy: bool,
+    pub generation: u64,
     pub failures_survivable: usize,
     pub nodes: Vec<NodeStatus>,
     pub upgrading_to: Option<u32>,
@@ -54,6 +56,8 @@ pub struct Shape {
     pub zones: usize,
     /// How many proxies and resolvers to begin with.
     pub roles: Option<u8>,
+    /// And then how many teams of logs.
+    pub log_teams: u8,
     pub memory_mib: u32,
     pub tls: bool,
     pub has_backup: bool,
@@ -64,6 +68,11 @@ pub struct Shape {
 impl Shape {
     pub fn storage_machines(self) -> usize {
         self.machines.saturating_sub(self.pipeline_machines)
+    }
+
+    pub fn has_order_team(self) -> bool {
+        let nodes_min = wide::NODES_MIN.max(4 * (usize::from(self.log_teams) + 1));
+        self.log_teams >= wide::LOG_TEAMS_MIN && self.machines * self.nodes_per_machine >= nodes_min
     }
 
     /// One more host on the network, which runs no node: for clients that see another part of it than the rest.
@@ -285,7 +294,7 @@ impl Cluster {
         holders.filter_map(|holder| self.machine_at(&holder.address)).collect()
     }
 
-    fn machine_at(&self, address: &str) -> Option<usize> {
+    pub fn machine_at(&self, address: &str) -> Option<usize> {
         self.machines
             .iter()
             .position(|machine| machine.nodes.iter().any(|node| node.address == address))

@@ -73,6 +73,10 @@ pub enum Fault {
     FrozenProxy,
     /// Freeze proxies, resolvers and logs, or cut their links, mostly too briefly for a recovery
     Stalls,
+    /// Keep decisions from their teams, and then perhaps cut the power, and spoil two disks of one team
+    UnfiledCommits,
+    /// Kill, freeze or cut off proxies and resolvers until they are dismissed, and bring them back
+    Dismissals,
     /// Destroy, freeze or cut off a whole zone
     ZoneLoss,
     /// Kill a log with at least 50,000 commits in flight
@@ -126,12 +130,12 @@ impl Fault {
         match self {
             Partition | OneWayPartition | PartialPartition | ClientPartition | QuietDeposal
             | LossyLinks | DialOutOnly | Readdress | ReusedAddresses | SwappedAddresses
-            | Stalls
+            | Stalls | Dismissals | UnfiledCommits
                 if cluster.network.is_none() =>
             {
                 Some("root, ip and nft")
             }
-            FullDisks | LowDisks | PowerLoss | PowerCut | FailedDisks
+            FullDisks | LowDisks | PowerLoss | PowerCut | FailedDisks | UnfiledCommits
                 if !cluster.machines.iter().all(|machine| machine.disk.is_ext4()) =>
             {
                 Some("root, loop devices and mkfs.ext4")
@@ -144,6 +148,9 @@ impl Fault {
             CoordinatorDisk if cluster.machines.len() < 6 => Some("six machines"),
             Upgrade if cluster.next_binary.is_none() => Some("--upgrade-to"),
             Stalls if cluster.shape.roles.is_none() => Some("--roles"),
+            UnfiledCommits | Dismissals if !cluster.shape.has_order_team() => {
+                Some("--roles, --log-teams 3 and 16 nodes")
+            }
             ZoneLoss if cluster.shape.zones < 3 => Some("three zones"),
             RenewCertificates if !cluster.shape.tls => Some("--tls"),
             StoreOutage if cluster.s3.is_none() => Some("--s3-server"),
@@ -187,6 +194,8 @@ impl Fault {
             Fault::LaggingLog => return teams::lagging_log(rig),
             Fault::FrozenProxy => return teams::frozen_proxy(rig),
             Fault::Stalls => return super::stalls::stall(rig),
+            Fault::UnfiledCommits => return super::wide::unfiled_commits(rig),
+            Fault::Dismissals => return super::wide::dismissals(rig),
             Fault::ZoneLoss => return losses::lose_zone(rig),
             Fault::Flood => return staged::flood(rig),
             Fault::LargeCommits => return staged::large_commits(rig, victims[0]),

@@ -21,6 +21,7 @@ mod teams;
 mod truth;
 mod unsteady;
 mod upgrade;
+mod wide;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -55,7 +56,7 @@ pub struct Settings {
     /// Which faults to inject, in shuffled rounds [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
-    /// How many machines. Most faults need five [default: 5 to 7, by the seed]
+    /// How many machines. Most faults need five [default: 5 to 7, or for a quarter of seeds 20 with an order team]
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=100))]
     machines: Option<u8>,
     /// [default: 1, or for a third of seeds 2]
@@ -67,9 +68,12 @@ pub struct Settings {
     /// How many zones to spread the machines over
     #[arg(long, default_value_t = 0)]
     zones: usize,
-    /// Begin with so many proxies and resolvers, and two teams of logs [default: the cluster's choice]
+    /// Begin with so many proxies and resolvers, and --log-teams [default: the cluster's choice]
     #[arg(long, value_parser = clap::value_parser!(u8).range(2..))]
     roles: Option<u8>,
+    /// With --roles, how many teams of logs. Three on 16 nodes or more have an order team
+    #[arg(long, default_value_t = 2, requires = "roles", value_parser = clap::value_parser!(u8).range(1..))]
+    log_teams: u8,
     /// Have the cluster back itself up throughout, and in the end restore some versions
     #[arg(long)]
     backup: bool,
@@ -108,7 +112,7 @@ impl Settings {
 pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
     let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut rng = SmallRng::seed_from_u64(seed);
-    let shape = Shape {
+    let mut shape = Shape {
         machines: settings.machines.unwrap_or(rng.random_range(5..=7)).into(),
         nodes_per_machine: settings
             .nodes_per_machine
@@ -117,11 +121,18 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         pipeline_machines: settings.pipeline_machines,
         zones: settings.zones,
         roles: settings.roles,
+        log_teams: settings.log_teams,
         memory_mib: settings.memory_mib,
         tls: settings.tls,
         has_backup: settings.backup,
         disks_may_hang: settings.faults().iter().any(|fault| fault.hangs_disks()),
     };
+    if seed.is_multiple_of(4)
+        && settings.machines.or(settings.nodes_per_machine).or(settings.roles).is_none()
+    {
+        (shape.machines, shape.nodes_per_machine) = (wide::NODES_MIN + 4, 1);
+        (shape.roles, shape.log_teams) = (Some(2), wide::LOG_TEAMS_MIN);
+    }
     ensure!(shape.storage_machines() >= 3, "three machines must be left for storage");
     let binary =
         settings.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerline"));

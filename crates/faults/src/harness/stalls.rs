@@ -8,10 +8,10 @@ use super::faults::{between, hosts};
 use super::rig::Rig;
 use crate::history::Promise;
 
-/// Asks for so many proxies and resolvers, and two teams of logs.
+/// Asks for so many proxies and resolvers, and the run's teams of logs.
 pub fn widen(rig: &mut Rig, count: u8) -> Result<()> {
-    let count = &count.to_string();
-    rig.command(&["configure", "--proxies", count, "--resolvers", count, "--log-teams", "2"])?;
+    let (count, teams) = (&count.to_string(), &rig.cluster.shape.log_teams.to_string());
+    rig.command(&["configure", "--proxies", count, "--resolvers", count, "--log-teams", teams])?;
     Ok(())
 }
 

@@ -9,13 +9,18 @@ use rand::seq::SliceRandom;
 
 use super::faults::{Fault, between, hosts};
 use super::rig::Rig;
+use super::wide;
 use crate::history::Promise;
 
 /// Long enough for a log to miss commits, and too short for it to be replaced.
 const LAG_MILLIS: std::ops::Range<u64> = 20..400;
 
-/// The machines of the only team, in random order, but last one that commits can do without.
-fn only_team(rig: &mut Rig) -> Result<[usize; 4]> {
+/// The machines of one team, in random order. If it is the only team, the last is one that commits can do without.
+fn one_team(rig: &mut Rig) -> Result<[usize; 4]> {
+    if rig.cluster.shape.has_order_team() {
+        let teams = wide::teams(rig)?;
+        return Ok(wide::pick_team(rig, &teams).try_into().expect("a team of four"));
+    }
     // Status does not say which logs form a team, unless there is just one.
     rig.command(&["configure", "--log-teams", "1"])?;
     for _ in 0..240 {
@@ -40,7 +45,7 @@ fn lag(rig: &mut Rig, log: usize) -> Result<()> {
 
 /// Two disks lack acknowledged commits, and nothing on an old one says so. A third log missed the last ones.
 pub fn old_logs(rig: &mut Rig, empty_disks: usize) -> Result<()> {
-    let mut team = only_team(rig)?;
+    let mut team = one_team(rig)?;
     // After a power cut every coordinator must answer, so the cluster is never tempted to do without one.
     let coordinators = rig.holders("coordinator");
     if let Some(plain) = team.iter().position(|machine| !coordinators.contains(machine)) {
@@ -78,7 +83,7 @@ pub fn old_logs(rig: &mut Rig, empty_disks: usize) -> Result<()> {
 
 /// The fourth log misses commits, and then the team loses some of those who have them.
 pub fn lagging_log(rig: &mut Rig) -> Result<()> {
-    let [first, second, _, lagging] = only_team(rig)?;
+    let [first, second, _, lagging] = one_team(rig)?;
     let from = rig.recorder.history_writer.now();
     if rig.cluster.network.is_some() && rig.rng.random_ratio(1, 3) {
         // It hears decisions about payloads that it never got, or the reverse.

@@ -208,6 +208,14 @@ impl Recorder {
         self.history_writer.space.prefix()
     }
 
+    /// The addresses of each team of logs, as a client last heard.
+    pub fn log_teams(&self) -> Vec<Vec<String>> {
+        let view = self.clients[0].database().view().get();
+        let generation = view.as_ref().and_then(|view| view.cluster_state.generation.as_ref());
+        let teams = generation.into_iter().flat_map(|generation| &generation.logs.teams);
+        teams.map(|team| team.iter().map(|log| log.address.to_string()).collect()).collect()
+    }
+
     /// Holds the load back, or lets it go on.
     pub fn pause_load(&self, is_paused: bool) {
         self.load.is_paused.store(is_paused, Ordering::Relaxed);
