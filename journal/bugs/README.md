@@ -20,6 +20,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit could be too old on every attempt | partly fixed |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
+| [restart-hides-unread-parts](restart-hides-unread-parts.md) | A recovery that waited for bad blocks lost unfiled commits if the logs restarted quickly | fixed |
 | [assume-gone-splits-cluster](assume-gone-splits-cluster.md) | `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four | a limit |
 | [bad-rows-rebuild-for-ever](bad-rows-rebuild-for-ever.md) | Rows that are bad on every replica leave their nodes `REBUILDING` for ever | open |
 | [client-pem-bypasses-tenants](client-pem-bypasses-tenants.md) | `client.pem` reads and writes all tenants' keys, unless every node has `--tenants-only` | a limit |

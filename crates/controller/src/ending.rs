@@ -75,6 +75,17 @@ pub fn unmade(teams: &[SealReplies], ending: &Ending) -> Vec<Decision> {
     by_id.into_values().cloned().collect()
 }
 
+/// A member with bad blocks, if such members and the blank ones are enough to hide a part that was acknowledged.
+///
+/// Only a seal makes a log look for parts, and a restart undoes that. So this must go by the very replies that give
+/// the ending, and not by a later question.
+pub fn unread_member(team: &SealReplies) -> Option<usize> {
+    let is_unread = |it: &SealReply| it.memory == Memory::FromDisk && it.has_bad_blocks;
+    let in_doubt = team.iter().flatten().filter(|it| is_unread(it) || it.memory == Memory::Blank);
+    let first = team.iter().position(|it| it.as_ref().is_some_and(is_unread));
+    first.filter(|_| in_doubt.count() >= COPIES)
+}
+
 /// The ending that the replies so far give. Without a witness in every team, it may drop batches
 /// that were acknowledged.
 pub fn of_what_is_held(logs: &LogSet, teams: &[SealReplies]) -> Ending {

@@ -353,15 +353,23 @@ impl Controller {
             let teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
             (FuturesUnordered::from_iter(places.clone().map(&ask)), teams)
         };
-        // Once is enough, since the first witness has every decision that was committed.
-        let must_ask_again = |teams: &[SealReplies], ending: &Ending| {
-            let unmade = ending::unmade(teams, ending);
+        let must_ask_again = async |teams: &[SealReplies], ending: &Ending| {
+            let Some(order_team) = logs.order_team() else { return false };
+            let (unmade, next) = (ending::unmade(teams, ending), ending.end().number.next());
+            // Once is enough, since the first witness has every decision that was committed.
             let is_new = decisions.borrow().is_empty() && !unmade.is_empty();
-            if is_new {
+            let unread =
+                |team: usize| Some(&logs.teams[team][ending::unread_member(&teams[team])?]);
+            let unread = unread(order_team).or(unread(logs.team_of(next)).filter(|_| !is_new));
+            if let Some(log) = unread {
+                self.waiting_for.replace(Some(describe_unreadable(&log.address, next)));
+                self.host.runtime.sleep(RESEAL_DELAY).await;
+                decisions.take();
+            } else if is_new {
                 probe("controller: sealed the logs again, with the order team's decisions");
                 decisions.replace(unmade);
             }
-            is_new
+            is_new || unread.is_some()
         };
         let (mut answers, mut teams) = ask_all();
         loop {
@@ -377,7 +385,7 @@ impl Controller {
                     return None;
                 }
                 let held = ending::of_what_is_held(logs, &teams);
-                if must_ask_again(&teams, &held) {
+                if must_ask_again(&teams, &held).await {
                     (answers, teams) = ask_all();
                     continue;
                 }
@@ -387,7 +395,7 @@ impl Controller {
             };
             teams[team][member] = Some(seal_reply);
             if let Some(ending) = ending::decide(logs, &teams) {
-                if must_ask_again(&teams, &ending) {
+                if must_ask_again(&teams, &ending).await {
                     (answers, teams) = ask_all();
                     continue;
                 }
@@ -553,19 +561,7 @@ impl Controller {
         held: &Ending,
     ) -> Option<()> {
         let next = held.end().number.next();
-        for team in [logs.team_of(next)].into_iter().chain(logs.order_team()) {
-            self.wait_for_unread(logs, teams, team, next).await?;
-        }
-        Some(())
-    }
-
-    async fn wait_for_unread(
-        &self,
-        logs: &LogSet,
-        teams: &[SealReplies],
-        team: usize,
-        next: BatchNumber,
-    ) -> Option<()> {
+        let team = logs.team_of(next);
         while !ending::has_unbroken_witness(&teams[team]) {
             let mut unreadable = self.denials(logs, teams, team, next).await?;
             unreadable.retain(|(_, why)| *why == Unserved::Unreadable);

@@ -38,7 +38,7 @@ fn said(memory: Memory, watermark: u64, tail: &[u64]) -> Option<SealReply> {
         memory,
         watermark: batch_id(watermark),
         tail: tail.iter().copied().map(batch_id).collect(),
-        decisions: Vec::new(),
+        ..SealReply::BLANK
     })
 }
 

@@ -1,6 +1,10 @@
 //! Where a restarted log looks for what it had [spooled](super::spool).
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
 
 use futures::lock::Mutex;
 use ledgerline_protocol::BatchNumber;
@@ -14,6 +18,8 @@ pub struct LeftBehind {
     pub segments: RefCell<Vec<Rc<Segment>>>,
     /// The decisions whose payloads have been looked for. `None` until the segments have been read once.
     pub searched: Mutex<Option<BTreeSet<BatchNumber>>>,
+    /// A search has met some.
+    pub has_bad_blocks: Cell<bool>,
 }
 
 impl LeftBehind {

@@ -47,8 +47,6 @@ pub struct Replica {
     pub filings: RefCell<BTreeMap<BatchNumber, Filing>>,
     pub cuts: Cuts,
     pub left_behind: LeftBehind,
-    /// Some of that lies in bad blocks.
-    pub has_unread_spool: Cell<bool>,
     /// The batch that the log took last.
     pub latest: Signal<BatchNumber>,
     pub filter: MutationFilter,
@@ -82,7 +80,6 @@ impl Replica {
             filings: RefCell::default(),
             cuts: Cuts::default(),
             left_behind: LeftBehind::default(),
-            has_unread_spool: Cell::default(),
             latest: Signal::default(),
             filter: MutationFilter::default(),
             coverage: Coverage::new(stripe).into(),
@@ -319,11 +316,12 @@ impl Replica {
     }
 
     /// Includes what is still being written, so once the replica is closed it covers all that will ever be acknowledged.
-    pub fn seal_reply(&self) -> SealReply {
+    pub fn seal_reply(&self, has_bad_blocks: bool) -> SealReply {
         let watermark = self.filed.get();
         let batches = self.batches.borrow();
         let tail = batches.range(watermark.number.next()..);
         let tail = tail.map(|(&number, held)| BatchId { number, version: held.version }).collect();
-        SealReply { memory: self.memory, watermark, tail, decisions: self.cuts.decisions() }
+        let (memory, decisions) = (self.memory, self.cuts.decisions());
+        SealReply { memory, watermark, tail, decisions, has_bad_blocks }
     }
 }

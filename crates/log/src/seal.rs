@@ -46,7 +46,8 @@ impl Log {
             }
         }
         searched.get_or_insert_default().extend(lacking.iter().map(|it| it.batch_id.number));
-        Ok(replica.seal_reply())
+        Ok(replica
+            .seal_reply(self.has_bad_blocks.get() || replica.left_behind.has_bad_blocks.get()))
     }
 
     /// Returns the `wanted` payloads, and gives the replica its cuts.
@@ -72,7 +73,7 @@ impl Log {
                 _ => {}
             };
             if segment.visit(&*self.disk, visit).await? > 0 {
-                replica.has_unread_spool.set(true);
+                replica.left_behind.has_bad_blocks.set(true);
             }
         }
         Ok(found)

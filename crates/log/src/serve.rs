@@ -37,11 +37,8 @@ impl Log {
         let Some(replica) = self.replica_for(request.generation, request.team) else {
             return self.refuse(feed, request.from, Unserved::Missing).await;
         };
-        // A recovery asks in order to hear of bad blocks.
-        let or_unread =
-            |why| if replica.has_unread_spool.get() { Unserved::Unreadable } else { why };
         if replica.stripe.is_of_order_team() {
-            return self.refuse(feed, request.from, or_unread(Unserved::Missing)).await;
+            return self.refuse(feed, request.from, Unserved::Missing).await;
         }
         let mut next = replica.stripe.number_from(request.from);
         let phase = stream::phase(&request.ranges);
@@ -71,7 +68,7 @@ impl Log {
                 {
                     continue;
                 }
-                return self.refuse(feed, next, or_unread(obstacle)).await;
+                return self.refuse(feed, next, obstacle).await;
             }
             let bytes = entries.iter().map(Entry::bytes).sum();
             if bytes > UNANNOUNCED_BYTES_MAX && request.last.is_none() {

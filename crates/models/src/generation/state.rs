@@ -102,7 +102,7 @@ impl Statement {
             memory: self.memory,
             watermark: batch_id(self.watermark),
             tail,
-            decisions: Vec::new(),
+            ..SealReply::BLANK
         }
     }
 }

@@ -288,6 +288,8 @@ pub struct SealReply {
     pub tail: Vec<BatchId>,
     /// Likewise the decisions that an order log holds.
     pub decisions: Vec<Decision>,
+    /// Part of what an earlier boot wrote could not be read, so the log may have more than it lists.
+    pub has_bad_blocks: bool,
 }
 
 impl SealReply {
@@ -296,6 +298,7 @@ impl SealReply {
         watermark: BatchId::ORIGIN,
         tail: Vec::new(),
         decisions: Vec::new(),
+        has_bad_blocks: false,
     };
 }
 

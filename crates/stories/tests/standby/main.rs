@@ -9,6 +9,7 @@ mod ledger;
 mod limits;
 mod mishaps;
 mod moving_clients;
+mod order_team;
 mod random_commands;
 mod readdress;
 mod repairs;
