@@ -20,6 +20,7 @@
 mod early_reads;
 mod erasing;
 mod generation;
+mod order_team;
 mod pipeline;
 mod register;
 mod sites;
