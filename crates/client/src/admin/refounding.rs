@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, BatchId, ClusterFile, ClusterState, Coordinators, Descent, Founding, FoundingId, Key,
+    Address, BatchId, ClusterFile, ClusterState, Coordinators, Descent, Founding, FoundingId,
     KeyRange, LogSet, Machine, Process, ProtocolRange,
     limits::COPIES,
     lineage::{Branch, BranchKind},
@@ -339,6 +339,20 @@ fn addresses_of(cluster_state: &ClusterState) -> Vec<&Address> {
     cluster_state.coordinators.addresses().chain(logs.map(|log| &log.address)).collect()
 }
 
+/// The keys of `parts`, in order, as ranges of which no two touch.
+fn joined<'a>(parts: impl Iterator<Item = &'a KeyRange>) -> Vec<KeyRange> {
+    let mut parts = Vec::from_iter(parts.cloned());
+    parts.sort();
+    parts.dedup_by(|next, last| {
+        let touches = next.begin <= last.end;
+        if touches && next.end > last.end {
+            last.end = next.end.clone();
+        }
+        touches
+    });
+    parts
+}
+
 fn needless(what: &str) -> AdminError {
     AdminError::Rejected(format!("the cluster does not need {what}: see `ledgerline status`"))
 }
@@ -412,11 +426,9 @@ impl Found {
 
     /// The map may span several shards, and so be spread over several nodes.
     fn has_shard_map(&self) -> bool {
-        let mut parts = Vec::from_iter(self.0.iter().flat_map(|node| &node.shard_map_parts));
-        parts.sort_by_key(|part| &part.begin);
-        let reach =
-            |end: Key, part: &KeyRange| if part.contains(&end) { part.end.clone() } else { end };
-        parts.into_iter().fold(SHARDS.begin, reach) >= SHARDS.end
+        joined(self.0.iter().flat_map(|node| &node.shard_map_parts))
+            .iter()
+            .any(|it| it.covers(&SHARDS))
     }
 
     fn newest_cluster_state(&self) -> Result<&ClusterState, AdminError> {
@@ -501,15 +513,27 @@ impl Found {
         if silent_after(BatchId::ORIGIN.number).is_none() {
             return Ok(());
         }
-        let request = Holdings { within: SHARDS };
-        let reports = self.0.iter().map(|node| call(rpc, &node.info.process.address, &request));
-        let stores = join_all(reports).await.into_iter().flatten().flat_map(|it| it.stores);
-        let furthest = stores.filter(|it| !it.served.is_empty()).map(|it| it.durable.number).max();
-        let Some(team) = furthest.and_then(silent_after) else { return Ok(()) };
+        let request = Holdings { within: KeyRange::ALL };
+        let nodes = || self.0.iter().map(|node| &node.info.process.address);
+        let reports = join_all(nodes().map(|at| call(rpc, at, &request))).await;
+        let stores = nodes().zip(reports.iter()).flat_map(|(at, report)| {
+            let stores = report.iter().flat_map(|it| &it.stores);
+            stores.map(move |store| (at, &store.served, silent_after(store.durable.number)))
+        });
+        let (ahead, behind): (Vec<_>, Vec<_>) = stores.partition(|it| it.2.is_none());
+        let ahead = joined(ahead.into_iter().flat_map(|it| it.1));
+        let is_elsewhere = |range: &KeyRange| {
+            let nearest = ahead.get(ahead.partition_point(|it| it.end <= range.begin));
+            nearest.is_some_and(|it| it.covers(range))
+        };
+        let stuck = Vec::from_iter(behind.into_iter().filter(|it| !it.1.iter().all(is_elsewhere)));
+        let Some(team) = stuck.iter().find_map(|it| it.2) else { return Ok(()) };
         Err(AdminError::Rejected(format!(
-            "nothing was changed, since the stores' disks lack commits that only the earlier logs \
-             at {} have: start one of those, or a node with a more recent store, or restore a \
-             backup into a new cluster",
+            "nothing was changed, since the disks of the stores at {} lack commits that only the \
+             earlier logs at {} have: start one of those logs, or a node with a more recent store. \
+             Otherwise stop those stores' nodes, which gives up their keys, or restore a backup \
+             into a new cluster",
+            Vec::from_iter(stuck.iter().map(|it| it.0.as_str())).join(", "),
             Vec::from_iter(team.iter().map(|log| log.address.as_str())).join(", ")
         )))
     }

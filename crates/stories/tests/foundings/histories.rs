@@ -877,6 +877,44 @@ fn a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers() {
     });
 }
 
+/// The shard map's stores have all that the earlier logs had, so the recovery itself would end.
+#[test]
+fn a_recovery_is_not_forced_while_the_only_stores_of_some_keys_need_a_retired_log_that_is_off() {
+    let mut scenario = Scenario::calm(20);
+    scenario.machines[..14].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[14..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, retired) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        let owners = ledgerline_stories::owners::users_shard(story).await.owners;
+        let owners = Vec::from_iter(owners.iter().flat_map(|it| cluster.machine_at(&it.address)));
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        let exclude = Configure::Exclude(retired.iter().map(|it| it.name.clone()).collect());
+        configure(database.rpc(), &cluster.file(), exclude).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        retired.iter().for_each(|log| cluster.cut_power(log));
+        cluster.sleep(SECOND / 2).await;
+        for log in &current_logs(cluster, story)[..3] {
+            cluster.cut_power(log);
+            put_in(log, &DiskImage::default());
+            cluster.restore_power(log);
+        }
+        owners.iter().for_each(|owner| cluster.restore_power(owner));
+        cluster.sleep(5 * SECOND).await;
+
+        let operator = cluster.connect_as_operator(ProtocolRange::OWN);
+        let stores = Vec::from_iter(cluster.nodes()[14..].iter().map(|it| it.address.clone()));
+        let plan = Refounding::force(operator.rpc(), &cluster.file(), &stores).await;
+        let refusal = plan.err().expect("those stores could never catch up").to_string();
+        for named in [&retired[3], &owners[0]] {
+            assert!(refusal.contains(named.nodes[0].address.as_str()), "{refusal}");
+        }
+        cluster.restore_power(&retired[3]);
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(get(&force_recovery(cluster).await).await, "kept");
+    });
+}
+
 /// Known issue: forced-waits-for-retired-logs. The running stores have those commits in memory.
 #[test]
 #[should_panic(expected = "that only the earlier logs")]
