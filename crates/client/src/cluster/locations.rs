@@ -3,6 +3,9 @@
 //! A stale entry can only cost time, because a storage server refuses what it cannot answer
 //! rightly. So entries never expire: they are looked up again when a replica fails a read. The
 //! cache only lists the keys that are wanted, and [`super::shard_map`] looks them up.
+//!
+//! A [`Team`] is large, so only some thousands are kept. Others are made from the [`PackedMap`] when
+//! they are needed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,14 +22,15 @@ use ledgerline_protocol::{
     Address, Key, KeyRange, SYSTEM_BEGIN, Value, View, Zone, shard_map::Shard,
 };
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Instant, Runtime, Signal, probe, race};
+use ledgerline_runtime::{Instant, Runtime, Signal, probe, provoke, race};
 use parking_lot::Mutex;
 
-use super::server::Server;
+pub use super::packed_map::Location;
+use super::{packed_map::PackedMap, server::Server};
 use crate::{Error, Result};
 
-/// Holds the map of a 40 TB cluster, in about 50 MB.
-const TEAMS_MAX: usize = 200_000;
+/// About 4 MB.
+const TEAMS_MAX: usize = 8192;
 /// Whoever is left out asks again after the next round of lookups.
 const WANTED_MAX: usize = 1024;
 /// How often a shard that is still readable is looked up for one failing replica, and how often
@@ -35,13 +39,6 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A split that moves nothing makes no read fail. But clients agree on homes only if they know the
 /// same shards, so each looks a shard up again after so many reads.
 const RECHECK_READS: usize = 4096;
-
-/// A shard, and the storage servers that own it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Location {
-    pub range: KeyRange,
-    pub addresses: Vec<Address>,
-}
 
 /// The servers to ask for a range.
 pub(super) struct Team {
@@ -85,6 +82,14 @@ impl<'a> Position<'a> {
         }
     }
 
+    /// What the first key of its shard is below.
+    fn limit(self) -> Bound<&'a [u8]> {
+        match self {
+            Self::At(key) => Bound::Included(key),
+            Self::Before(key) => Bound::Excluded(key),
+        }
+    }
+
     pub fn is_in(self, range: &KeyRange) -> bool {
         self.is_below(&range.end) && !self.is_below(&range.begin)
     }
@@ -113,6 +118,8 @@ pub(crate) struct Locations {
 struct Cache {
     /// The teams by the first key of each one's range. The ranges never overlap.
     teams: BTreeMap<Key, Arc<Team>>,
+    /// Has every shard of `teams`, and all others that have been read.
+    packed: PackedMap,
     /// The map's holders, as the team of the user keys and as that of the system keys.
     map_holders: Option<[Arc<Team>; 2]>,
     /// The cluster has no map yet, so its holders have every key.
@@ -128,30 +135,31 @@ impl Cache {
         if is_system || self.is_unmapped {
             return Some(&self.map_holders.as_ref()?[usize::from(is_system)]);
         }
-        let bound = match position {
-            Position::At(key) => Bound::Included(key),
-            Position::Before(key) => Bound::Excluded(key),
-        };
+        let bound = position.limit();
         let (_, team) = self.teams.range::<[u8], _>((Bound::Unbounded, bound)).next_back()?;
         position.is_below(&team.range.end).then_some(team)
     }
 
-    fn insert(&mut self, team: Team) {
+    /// For a position that has no team.
+    fn unpack(&self, position: Position<'_>) -> Option<(Location, Instant)> {
+        let is_mapped = position.is_below(SYSTEM_BEGIN) && !self.is_unmapped;
+        self.packed.find(position.limit()).filter(|_| is_mapped)
+    }
+
+    fn insert(&mut self, team: Arc<Team>) {
         while let Some((begin, old)) = self.teams.range::<Key, _>(..&team.range.end).next_back()
             && old.range.end > team.range.begin
         {
             self.teams.remove(&begin.clone());
         }
-        if self.teams.len() >= TEAMS_MAX {
-            self.forget_older_half();
+        if self.teams.len() >= TEAMS_MAX || provoke("client: had too many teams") {
+            // The next in key order is as good as one at random.
+            let later = self.teams.range::<Key, _>(&team.range.end..);
+            if let Some(next) = later.chain(&self.teams).next().map(|(begin, _)| begin.clone()) {
+                self.teams.remove(&next);
+            }
         }
-        self.teams.insert(team.range.begin.clone(), Arc::new(team));
-    }
-
-    fn forget_older_half(&mut self) {
-        let mut times: Vec<_> = self.teams.values().map(|team| *team.checked.lock()).collect();
-        let median = *times.select_nth_unstable(self.teams.len() / 2).1;
-        self.teams.retain(|_, team| *team.checked.lock() > median);
+        self.teams.insert(team.range.begin.clone(), team);
     }
 }
 
@@ -173,22 +181,39 @@ impl Locations {
     }
 
     pub(super) fn cached(&self, position: Position<'_>) -> Option<Arc<Team>> {
-        self.cache.read(|cache| cache.find(position).cloned())
+        let known = self.cache.read(|cache| cache.find(position).cloned());
+        known.or_else(|| {
+            // Waking those who wait for a lookup, as an update does, is only worth it for a hit.
+            self.cache.read(|cache| cache.unpack(position))?;
+            self.cache.update(|cache| {
+                let (location, read_at) = cache.unpack(position)?;
+                probe("client: unpacked a shard");
+                let team = Arc::new(self.team_at(location, read_at));
+                cache.insert(team.clone());
+                Some(team)
+            })
+        })
     }
 
     pub(super) async fn locate(&self, position: Position<'_>) -> Result<Arc<Team>> {
         let mut first_round = None;
-        let look = |cache: &Cache| {
-            if let Some(team) = cache.find(position) {
-                return Some(Ok(team.clone()));
+        loop {
+            if let Some(team) = self.cached(position) {
+                return Ok(team);
             }
-            if *first_round.get_or_insert(cache.rounds) < cache.rounds && cache.failure.is_some() {
-                return cache.failure.clone().map(Err);
-            }
-            self.want(position);
-            None
-        };
-        self.cache.wait_for(look).await
+            let look = |cache: &Cache| {
+                if cache.find(position).is_some() || cache.unpack(position).is_some() {
+                    return Some(Ok(()));
+                }
+                let has_tried = *first_round.get_or_insert(cache.rounds) < cache.rounds;
+                if has_tried && cache.failure.is_some() {
+                    return cache.failure.clone().map(Err);
+                }
+                self.want(position);
+                None
+            };
+            self.cache.wait_for(look).await?;
+        }
     }
 
     /// Has the map checked again, and ends when the cache names another team for `position`.
@@ -209,8 +234,11 @@ impl Locations {
         stale: &Arc<Team>,
     ) -> Result<Arc<Team>> {
         self.cache.update(|cache| {
-            if cache.teams.get(&stale.range.begin).is_some_and(|team| Arc::ptr_eq(team, stale)) {
+            if cache.teams.get(&stale.range.begin).is_some_and(|team| team.range == stale.range) {
                 cache.teams.remove(&stale.range.begin);
+            }
+            if cache.find(position).is_none() {
+                cache.packed.forget(&stale.range);
             }
         });
         self.locate(position).await
@@ -287,7 +315,8 @@ impl Locations {
         let locations = [KeyRange::USER, KeyRange::SYSTEM]
             .map(|range| Location { range, addresses: addresses.clone() });
         if !addresses.is_empty() && known.is_none_or(|[user, _]| !user.is_at(&locations[0])) {
-            let teams = locations.map(|location| Arc::new(self.team_at(location)));
+            let teams =
+                locations.map(|location| Arc::new(self.team_at(location, self.runtime().now())));
             self.cache.update(|cache| cache.map_holders = Some(teams));
         }
     }
@@ -319,7 +348,7 @@ impl Locations {
         Ok(Location { range, addresses: owners.into_iter().map(|owner| owner.address).collect() })
     }
 
-    fn team_at(&self, Location { range, addresses }: Location) -> Team {
+    fn team_at(&self, Location { range, addresses }: Location, read_at: Instant) -> Team {
         let mut servers: Vec<_> = addresses.into_iter().map(|at| self.server_at(at)).collect();
         // Ties go to the first, and all clients must not start with the same one.
         let first = self.runtime().random_below(servers.len());
@@ -327,7 +356,7 @@ impl Locations {
         let mut homes = Vec::from_iter(0..servers.len());
         homes.sort_by_key(|index| servers[*index].peer.address());
         let shared = range.begin.iter().zip(&range.end).take_while(|(a, b)| a == b).count();
-        let checked = Mutex::new(self.runtime().now());
+        let checked = Mutex::new(read_at);
         Team {
             range,
             servers,
@@ -366,10 +395,12 @@ impl Locations {
         let now = self.runtime().now();
         self.cache.update(|cache| {
             cache.is_unmapped = shards.is_empty();
-            for shard in shards.iter().filter(|shard| shard.range.begin < SYSTEM_BEGIN) {
+            let shards = Vec::from_iter(shards.iter().filter(|it| it.range.begin < SYSTEM_BEGIN));
+            cache.packed.insert(shards.clone(), now);
+            for shard in shards {
                 match cache.teams.get(&shard.range.begin) {
                     Some(team) if team.is_at(shard) => *team.checked.lock() = now,
-                    _ => cache.insert(self.team_at(shard.clone())),
+                    _ => cache.insert(Arc::new(self.team_at(shard.clone(), now))),
                 }
             }
         });

@@ -32,6 +32,7 @@ mod hedge;
 mod links;
 mod locations;
 mod other_site;
+mod packed_map;
 mod pipeline;
 mod read_queue;
 mod read_versions;

@@ -89,7 +89,8 @@ pub struct Edit {
 
 #[derive(Default)]
 pub struct Map {
-    entries: BTreeMap<Key, Entry>,
+    /// Boxed, since the nodes of a tree are often half empty.
+    entries: BTreeMap<Key, Box<Entry>>,
     /// Each shard is listed under its [`Entry::target`].
     teams: BTreeMap<Team, BTreeSet<Key>>,
     shares: BTreeMap<NodeId, Share>,
@@ -149,6 +150,13 @@ impl Map {
         if let Some((team, _)) = self.teams.get_key_value(&entry.shard.owners[..]) {
             entry.shard.owners = team.to_vec();
         }
+        // Likewise a bound.
+        let range = &mut entry.shard.range;
+        if let Some(before) =
+            self.before(&range.begin).filter(|it| it.shard.range.end == range.begin)
+        {
+            range.begin = before.shard.range.end.clone();
+        }
         self.index(entry);
     }
 
@@ -157,7 +165,7 @@ impl Map {
     }
 
     pub fn get(&self, begin: &Key) -> Option<&Entry> {
-        self.entries.get(begin)
+        self.entries.get(begin).map(|entry| &**entry)
     }
 
     /// The shard that begins at `begin`, which must have come from one of the indexes.
@@ -166,13 +174,13 @@ impl Map {
     }
 
     pub fn before(&self, begin: &Key) -> Option<&Entry> {
-        self.entries.range::<Key, _>(..begin).next_back().map(|(_, entry)| entry)
+        self.entries.range::<Key, _>(..begin).next_back().map(|(_, entry)| &**entry)
     }
 
     /// Every shard once, starting after `cursor` and wrapping around.
     pub fn around(&self, cursor: &Key) -> impl Iterator<Item = &Entry> {
         let after = self.entries.range::<Key, _>((Bound::Excluded(cursor), Bound::Unbounded));
-        after.chain(self.entries.range::<Key, _>(..=cursor)).map(|(_, entry)| entry)
+        after.chain(self.entries.range::<Key, _>(..=cursor)).map(|(_, entry)| &**entry)
     }
 
     /// The shards assigned to `node` that overlap `range`.
@@ -341,12 +349,12 @@ impl Map {
             self.moving.insert(begin.clone());
         }
         self.total = self.total + entry.load;
-        let replaced = self.entries.insert(begin.clone(), entry);
+        let replaced = self.entries.insert(begin.clone(), Box::new(entry));
         assert!(replaced.is_none(), "two shards begin at one key");
     }
 
     fn unindex(&mut self, begin: &Key) -> Entry {
-        let entry = self.entries.remove(begin).expect("the shard is in the map");
+        let entry = *self.entries.remove(begin).expect("the shard is in the map");
         self.total = self.total - entry.load;
         self.moving.remove(begin);
         self.change_flows(&entry.shard, |flow| {

@@ -4,7 +4,7 @@
 //! to be spread evenly, and terabytes need the largest. A split makes pieces of half the limit,
 //! and a merge makes at most a quarter, so neither undoes the other.
 //!
-//! A shard with long bounds may be larger still, so that the map stays small whatever the keys are.
+//! A shard with long bounds, or of a huge cluster, may be larger still, so that the map stays small.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,9 @@ const WORK_DIVISOR: u64 = 8;
 /// A server reads the bounds of all its shards in one transaction, and sends them in one message. So
 /// a shard may be as large a part of a server's fair share as its bounds are of this.
 const BOUNDS_BYTES_PER_SERVER: u64 = 1 << 20;
+/// Nor is a shard cut for its bytes while it has less than this part of all data. So the map has twice as
+/// many shards at most, which the distributor keeps in about 100 MB.
+const SHARDS_WANTED: u64 = 1 << 16;
 const PIECES_BY_WORK_MAX: u64 = 16;
 /// Bounds each of the resizer's two lists. What does not fit comes up again in a later survey.
 const BACKLOG_MAX: usize = 4096;
@@ -157,6 +160,7 @@ impl Planner {
     /// The most that a shard with these bounds should carry, if `fair` is a server's share.
     fn shard_limit(&self, fair: Load, begin: &Key, end: &Key) -> Load {
         let worth = fair.bytes / BOUNDS_BYTES_PER_SERVER * (begin.len() + end.len()) as u64;
+        let worth = worth.max(self.map.total().bytes / SHARDS_WANTED);
         let bytes = (fair.bytes / BYTES_DIVISOR).min(self.settings.shard_bytes_max.max(worth));
         Load { bytes: bytes.max(1), work: fair.work / WORK_DIVISOR }
     }
