@@ -45,6 +45,8 @@ Five real nodes with 3 million rows of 100 bytes were joined by five more, under
 ## What failed
 
 - Timing a load from its last rise was not enough. Smoothing keeps a load on the books for seconds after it has gone, and it then seems to have lasted: the model copied five times its data under a load that jumped every 3 s. A fall now restarts the clock too, and it copies 0.15%.
+- Copies at first gave way in an empty cluster too, until the news of a load had gone round. On 136 simulated nodes the fullest server then had 1.42 times the mean during a load of 600 MB, against 1.13 before. Without that it has 1.24.
+  Letting work speak against no move changed nothing (1.21).
 - Our first runs showed p99 four times the calm one, with servers no busier than before. All nodes were in one scheduling group of a crowded machine, and so the destinations took the sources' processors.
 
 ## Not done

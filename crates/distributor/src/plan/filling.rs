@@ -38,8 +38,9 @@ impl Planner {
         self.filling.old_bytes.is_some_and(|(old, _)| self.map.total().bytes as f64 >= factor * old)
     }
 
-    pub(super) fn is_growing_fast(&self) -> bool {
-        self.has_grown_by(FAST_GROWTH)
+    /// A load into an empty cluster must be spread before anybody has heard of it.
+    pub(super) fn may_be_filling(&self) -> bool {
+        self.has_grown_by(FAST_GROWTH) || self.fair_share().bytes == self.fair_bytes_min()
     }
 
     /// While the cluster is filling: how long the busiest source needs for the moves that would

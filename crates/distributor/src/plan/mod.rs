@@ -198,15 +198,19 @@ impl Planner {
         self.has_all_inventories = self.has_all_inventories || self.roster.has_asked_all();
     }
 
+    fn fair_bytes_min(&self) -> u64 {
+        let largest = self.settings.shard_bytes_max;
+        (largest / 32).max(largest.min(1 << 16))
+    }
+
     /// What a server would carry in a perfect balance of like ones. Never so small that evening out a
     /// difference of that order would be wasted effort.
     fn fair_share(&self) -> Load {
         let servers = self.roster.servers().filter(|server| server.takes_a_share()).count();
         let total = self.map.total();
         let share = |total: u64| total * COPIES as u64 / servers.max(COPIES) as u64;
-        let largest = self.settings.shard_bytes_max;
         Load {
-            bytes: share(total.bytes).max((largest / 32).max(largest.min(1 << 16))),
+            bytes: share(total.bytes).max(self.fair_bytes_min()),
             work: share(total.work).max(FAIR_WORK_MIN),
         }
     }

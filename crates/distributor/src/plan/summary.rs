@@ -73,7 +73,7 @@ impl Planner {
             spreading_backlog: self.spreading_backlog(),
             can_copies_wait: copies_min >= Some(COPIES)
                 && !self.is_any_disk_full()
-                && !self.is_growing_fast(),
+                && !self.may_be_filling(),
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
             stranded_shards,
             stranded_on,

@@ -164,7 +164,9 @@ fn copies_wait_unless_one_is_missing_or_the_cluster_is_filling() {
     assert!(!model.summary().can_copies_wait);
     model.run(30);
     assert!(model.summary().can_copies_wait);
-    model.fill(500 * MB);
-    model.run(1);
-    assert!(!model.summary().can_copies_wait);
+    for bytes in [500 * MB, 0] {
+        model.fill(bytes);
+        model.run(1);
+        assert!(!model.summary().can_copies_wait);
+    }
 }
