@@ -14,6 +14,7 @@ use ledgerline_protocol::{BatchId, Version};
 use ledgerline_runtime::{probe, provoke, race, yield_now};
 
 use super::catch_up;
+use super::formats::ManifestEncoder;
 use super::look_ahead::{self, Found};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
@@ -155,6 +156,7 @@ impl Persister {
 
     async fn write_segments(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let (mut written, runtime) = (self.durable(), &self.shared.host.runtime);
+        let mut encoder = ManifestEncoder::default();
         loop {
             self.shared.save_snapshot_at(written.position.version).await;
             self.shared.wait_for(|store| store.wants_write().then_some(())).await;
@@ -194,14 +196,15 @@ impl Persister {
                     }
                 }
                 let is_whole = to_clear.ranges.is_empty();
-                let (batch, manifest) = match on_disk.as_deref().filter(|_| !is_whole) {
-                    None => (merged(&segments), written.clone()),
+                let (batch, metadata) = match on_disk.as_deref().filter(|_| !is_whole) {
+                    None => (merged(&segments), encoder.encode(&written)),
                     Some(metadata) => {
-                        let found = known_manifest(metadata);
-                        early_clears::write(merged(&segments), &to_clear.ranges, (found, &written))
+                        let manifests = (known_manifest(metadata), &written);
+                        let (batch, manifest) =
+                            early_clears::write(merged(&segments), &to_clear.ranges, manifests);
+                        (batch, encode_manifest(&manifest))
                     }
                 };
-                let metadata = encode_manifest(&manifest);
                 let attempt = async {
                     let is_ahead = |(_, at): &(_, Version)| *at > written.position.version;
                     if !cleared.is_empty() || is_full && written.held.entries().iter().any(is_ahead)
