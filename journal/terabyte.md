@@ -80,12 +80,31 @@ In the unit test a record takes its two sectors with 10 ranges and with 4,000. T
 - **Searching the old manifest for 32 bytes** kept finding the wrong one of many keys that begin alike, and a record took 82 kB. It now searches for up to 512.
 - **The conformance tests passed, but hardly reached a delta:** 46 times in their power cuts, and never in their test of damage. Their load changes most rows between two flushes. With a sparse one it is about 390 and 310 times for a seed.
 
+## The shard map of 40 TB
+
+| with 160,000 shards | before | after | how |
+|---|---|---|---|
+| a client that reads everywhere | 78 MB | under 16 MB for twice as many, and about 4 for its teams | The unit test's count of bytes, with keys of 32. No process was measured |
+| the distributor's node | 569 MB | 252 to 345 MB, where such a node had 147 to 187 with few shards | `large-map`, resident memory |
+| encoding a manifest of 4,000 ranges | 320 µs | 25 µs | The best of 300 |
+
+- **The client** keeps each run of shards that it has read as one page of bounds, and 8,192 teams ready for use. Making a team for every read would have spared the second tier, but costs small maps an allocation and six atomic operations a read.
+- **Shards grow with a huge cluster,** to a 65,536th of its data. So 40 TB has at most 130,000. Shards of 1 GB for everybody would have changed how bulk loads are placed, whose sizes follow from the largest shard.
+- **The manifest's** unchanged ranges keep their bytes. The format is the same.
+
+## Freeing files during a lap
+
+A resident index counts a victim down to nothing, and it goes at once. A paged-out one cannot, so all waited for the lap's end. But the collector writes in key order, so each of its files has a narrow span of keys.
+It now remembers each one's last, and frees it on passing that. In the unit test a quarter of all freed bytes go before the end.
+The keys are not stored, so files from before a restart still wait, as do those of new values, which span all keys.
+
 ## What is left
 
 - **Paged-out reads.** A save makes nearly six reads. Each searches about four directories, the oldest of which is a list of 700 fences, and copies a leaf from the kernel. That is 35 of the event loop's 55 µs, with no part over 7.
   Directories of two levels would spare about 10 µs, and need a new layout. We see no way from there to 1.5 times.
-- **Storage still encodes and copies the whole manifest** for each write. That is not timed. The disk no longer sees it.
-- **A lap frees its victims only at its end,** which at a terabyte is 21 GB of copies and 25 minutes away. Victims that join a lap as it goes round would free space evenly, and spare 1% of the disk. The first would still wait for a whole walk, so we did not build it.
+- **A write still compares, copies and checksums the whole manifest,** at about 6 ns a range on the event loop. To end that, the engine would have to take patches, and the manifest a checksum for each part.
+- **The map's three holders** take 360 to 420 MB once 160,000 shards have been written in half a minute.
+- **A lap frees files of new values only at its end,** which at a terabyte is 21 GB of copies and 25 minutes away. Victims that join a lap as it goes round would free space evenly, and spare 1% of the disk. The first would still wait for a whole walk, so we did not build it.
   On a nearly full disk a lap has few victims, and still walks 50 GB of index. Only keys in the value files would cure that.
 - **A checkpoint** has about 5 MB for 35,000 partitions, and is written twice. At about 18 for a million saves that is 180 bytes each.
 - **Opening** replays 256 MiB, as before. Loading a partition afterwards now merges up to six runs, where it read one.

@@ -4,10 +4,11 @@
 //! once. That leaves neighbouring rows side by side in the new file. A step reads, appends and syncs without the
 //! writer's lock, and takes it only to repoint the rows that have not changed meanwhile.
 //!
-//! A lap frees its victims only at its end. But each step counts as freeing its share, and the next waits until
+//! A victim is freed once the lap has passed its last key. The collector's own files have a narrow span of keys, so they
+//! go all through a lap, and the others at its end. Each step counts as freeing its share, and the next waits until
 //! writes have made as much new garbage. So the disk gets an even load, and not a lap's worth at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 
 use rustc_hash::FxHashSet;
@@ -47,6 +48,8 @@ pub struct Collector {
     unrested_bytes: usize,
     lap: Lap,
     census: Option<Census>,
+    /// The greatest key in each file that it has filled since the store was opened.
+    last_keys: BTreeMap<FileNumber, Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -92,7 +95,8 @@ struct Found {
 
 impl Collector {
     pub fn new(claim: Claim) -> Self {
-        Self { claim, unrested_bytes: 0, lap: Lap::default(), census: None }
+        let (lap, census, last_keys) = Default::default();
+        Self { claim, unrested_bytes: 0, lap, census, last_keys }
     }
 
     /// Says whether a step was due.
@@ -109,6 +113,11 @@ impl Collector {
                 let appender = appends.appender()?;
                 found.rows.iter().map(|(key, value)| Ok(appender.append(key, value)?)).collect()
             })?;
+            let last_key = found.rows.last_key().expect("it has found some");
+            for (number, _) in synced.files() {
+                let known = self.last_keys.entry(number).or_default();
+                *known = last_key.max(known).to_vec();
+            }
             meanwhile();
             repoint(store, &found, moved, synced, changes)?;
         }
@@ -144,15 +153,28 @@ impl Collector {
         writer.earned_bytes = writer.earned_bytes.saturating_sub(moved_bytes);
         found.rows.clear();
         (self.lap.position, self.lap.rows) = (found.end, found.rows);
-        if self.lap.position == KEY_END {
-            writer.collected_bytes = 0;
-            for number in std::mem::take(&mut self.lap).victims {
-                let Some(file) = writer.files.remove(&number) else { continue };
-                assert!(!file.has_runs || file.live_bytes == 0, "the lap has missed a run");
-                writer.dead_files.insert(number, file.bytes);
-            }
-        }
+        self.free_passed_victims(&mut writer);
         Ok(true)
+    }
+
+    fn free_passed_victims(&mut self, writer: &mut Writer) {
+        let Lap { victims, position, last_live_bytes, .. } = &mut self.lap;
+        let has_ended = *position == KEY_END;
+        let is_passed =
+            |it: &_| has_ended || self.last_keys.get(it).is_some_and(|it| it < position);
+        for number in victims.extract_if(.., is_passed) {
+            let Some(file) = writer.files.remove(&number) else { continue };
+            assert!(!file.has_runs || file.live_bytes == 0, "the lap has missed a run");
+            writer.dead_files.insert(number, file.bytes);
+            // Its garbage is gone, and so is no longer owed.
+            *last_live_bytes -= file.live_bytes;
+            writer.collected_bytes =
+                writer.collected_bytes.saturating_sub(file.bytes - file.live_bytes);
+        }
+        if has_ended || victims.is_empty() {
+            (writer.collected_bytes, self.lap) = (0, Lap::default());
+            self.last_keys.retain(|number, _| writer.files.contains_key(number));
+        }
     }
 
     /// Does a step of a census while there is no lap, and says whether one was due.
@@ -388,4 +410,57 @@ fn repoint(
             vec![synced],
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::super::{budget::Budget, index::Scan, twin::setting};
+    use super::*;
+    use crate::{Direction, SimpleBatch};
+
+    /// A paged-out index cannot count a file's live bytes down to zero.
+    #[test]
+    fn a_lap_frees_files_before_its_end_although_the_index_is_paged_out() {
+        const ROWS: u32 = 60_000;
+        let folder = Arc::default();
+        let open = || Store::open(setting(&folder, Budget::new(1 << 19, 0)), None).unwrap();
+        let (store, mut random, mut model) = (open(), fastrand::Rng::with_seed(1), BTreeMap::new());
+        let (mut freed_early, mut freed) = (0, 0);
+        for write in 0..2400u32 {
+            let mut row = |_| {
+                let key = random.u32(..ROWS).to_be_bytes().repeat(8);
+                (key, Some(write.to_le_bytes().repeat(100)))
+            };
+            let rows = BTreeMap::from_iter((0..100).map(&mut row));
+            model.extend(rows.clone());
+            store.write(&SimpleBatch { clears: Vec::new(), rows }, &[]).unwrap();
+            while store.tend(&|| {}) {}
+            let victims = || {
+                let (lap, writer) = (&store.collector.lock().lap, store.writer.lock());
+                let files = lap.victims.iter().filter_map(|it| writer.files.get_key_value(it));
+                BTreeMap::from_iter(files.filter(|it| !it.1.has_runs).map(|it| (*it.0, it.1.bytes)))
+            };
+            while let before = victims()
+                && store.collect(&|| {})
+            {
+                let writer = store.writer.lock();
+                let gone = before.iter().filter(|it| !writer.files.contains_key(it.0));
+                let bytes = gone.map(|it| it.1).sum::<u64>();
+                drop(writer);
+                freed += bytes;
+                freed_early +=
+                    if store.collector.lock().lap.position.is_empty() { 0 } else { bytes };
+            }
+        }
+        assert!(freed_early > freed / 10, "{freed_early} of {freed}");
+        store.make_durable().unwrap();
+        drop(store);
+        let limit = Limit { rows: usize::MAX, bytes: usize::MAX };
+        let all = Scan(Vec::new()..KEY_END.into(), Direction::Forward, limit);
+        let rows = open().index.answer(&all).unwrap();
+        let rows = rows.iter().map(|(key, value)| (key, Some(value)));
+        assert!(rows.eq(model.iter().map(|(key, value)| (&key[..], value.as_deref()))));
+    }
 }

@@ -7,8 +7,7 @@ use ledgerline_engine::Direction;
 use ledgerline_protocol::{Mutation, MutationKind, MutationsBuilder, Version};
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 
-pub const FOLDER_BYTES: usize = 60_000;
-const NOTES: usize = 32;
+pub const NOTES: usize = 32;
 const PART_BYTES: usize = 10_000;
 
 const HEADER: u8 = 0;
@@ -28,7 +27,7 @@ pub enum Read {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Note {
+pub struct Note {
     saved: u64,
     /// When the title and the first tag last changed.
     titled: u64,
@@ -36,22 +35,35 @@ struct Note {
     parts: u64,
 }
 
+/// About what a folder takes, if that is the median note's size.
+pub fn folder_bytes(note_bytes: usize) -> usize {
+    8900 + 73 * note_bytes
+}
+
 pub struct Job {
     random: SmallRng,
     noise: Vec<u8>,
+    /// The median.
+    note_bytes: usize,
     folders: Vec<[Note; NOTES]>,
     editors: VecDeque<(usize, usize)>,
     last_saved: (usize, usize),
 }
 
 impl Job {
-    pub fn new(folders: usize) -> Self {
+    pub fn new(folders: usize, note_bytes: usize) -> Self {
         let mut random = SmallRng::seed_from_u64(1);
         let mut noise = vec![0; 8 << 20];
         random.fill_bytes(&mut noise);
         let notes = vec![[Note::default(); NOTES]; folders];
-        let mut job =
-            Self { random, noise, folders: notes, editors: VecDeque::new(), last_saved: (0, 0) };
+        let mut job = Self {
+            random,
+            noise,
+            note_bytes,
+            folders: notes,
+            editors: VecDeque::new(),
+            last_saved: (0, 0),
+        };
         job.editors = (0..folders.div_ceil(4)).map(|_| job.pick()).collect();
         job
     }
@@ -115,7 +127,8 @@ impl Job {
 
     fn write(&mut self, folder: usize, note: usize, version: Version, out: &mut MutationsBuilder) {
         let normal: f64 = (0..12).map(|_| self.random.random::<f64>()).sum::<f64>() - 6.0;
-        let bytes = HEAD_BYTES + ((700.0 * (1.29 * normal).exp()) as usize).min(200_000);
+        let bytes =
+            HEAD_BYTES + ((self.note_bytes as f64 * (1.29 * normal).exp()) as usize).min(200_000);
         let body = &self.noise[self.random.random_range(0..self.noise.len() - bytes)..][..bytes];
         let old = self.folders[folder][note];
         let mut changed = |chance, last| {

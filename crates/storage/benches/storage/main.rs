@@ -36,6 +36,9 @@ struct Options {
     /// How much to load
     #[arg(long, default_value = "100MB")]
     data: ByteSize,
+    /// The size of the median note. With 200, the index has about two fifths of all bytes
+    #[arg(long, default_value_t = 700)]
+    note_bytes: usize,
     /// The node's memory budget
     #[arg(long, default_value = "2GiB")]
     memory: ByteSize,
@@ -81,8 +84,8 @@ fn main() {
     };
     let mut server = Server::new(engine.clone(), Share::Cache.of(memory), window_bytes);
 
-    let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
-    let mut job = Job::new(folders);
+    let folders = options.data.as_u64() as usize / job::folder_bytes(options.note_bytes);
+    let mut job = Job::new(folders, options.note_bytes);
     let before = Reading::take(&server);
     (0..folders).for_each(|turn| server.commit(|version, out| job.fill(turn, version, out)));
     println!("load, for each folder: {}", before.until_now(&server, folders as u64));
@@ -99,6 +102,10 @@ fn main() {
         let [median, rare] = [0.5, 0.999].map(|rank| turns[(turns.len() as f64 * rank) as usize]);
         println!("an event loop's turn: p50 {median:.1?}, p99.9 {rare:.1?}, longest {longest:.1?}");
     }
+
+    let own_bytes = folders * job::NOTES * size_of::<job::Note>();
+    let [peak, own] = [meter::peak_memory_bytes(), own_bytes as u64].map(ByteSize);
+    println!("peak memory: {peak}, of which the job's own is {own}");
 
     drop(server);
     // The first time, it also has to end its background work.

@@ -86,6 +86,12 @@ fn time(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().expect("it is positive")
 }
 
+pub fn peak_memory_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").expect("Linux");
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).expect("Linux");
+    1024 * line.trim().trim_end_matches(" kB").parse::<u64>().expect("it is a number")
+}
+
 pub fn file_bytes(folder: &Path) -> u64 {
     files(folder).filter_map(|path| Some(path.metadata().ok()?.len())).sum()
 }
