@@ -81,22 +81,31 @@ A full page costs one more read, after it. Versions leap, so they cannot measure
 Quillbox's save has 13.5 mutations, for 14.3 at eca5f8b1, and its sync one read fewer (`quillbox_has_the_shape_of_the_job`, and `a_sync_that_catches_up_takes_one_read_and_an_edit_writes_no_row_since`).
 Its CPU has not been compared: on the machine that we had, like runs differed by half.
 
-`ledgerline-bench layers --nodes 3 --round-trip 0`, in memory, on that overloaded machine, in one run. It shows only that nothing grows with the size.
+`ledgerline-bench layers --nodes 3 --round-trip 0 --unpinned` and `scripts/measure-wheel`, in turn, in memory, at a load average of 90 on 32 cores. Each cell has two runs.
+They show only that nothing grows with the size, and that Python is level with Rust but for single jobs and following a store, which take it two to three times as long. At 1,000 the figures are mostly warming up.
 
-| µs for each | 1,000 | 10,000 | 100,000 |
-|---|---|---|---|
-| save, 100 at once | 85 | 40 | 32 |
-| the same, unique | 113 | 37 | 57 |
-| the same, with totals and a feed | 332 | 65 | 55 |
-| save and load, up to 10,000 in one transaction | 75 | 67 | 115 |
-| entry, in pages of 100 | 27 | 15 | 7 |
-| call of `total` | 212 | 193 | 176 |
-| record that `next_changes` gives | 8 | 7 | 9 |
-| record of a build | 49 | 21 | 50 |
-| build after one older save | 3,978 | 2,097 | 2,966 |
-| expired record | 46 | 21 | 55 |
-| job pushed, in a queue of a tenth of the size | 115 | 20 | 93 |
-| job taken and acknowledged, by 16 workers | 473 | 311 | 674 |
-| the same, 25 at once | 185 | 53 | 78 |
-| kB uploaded | 24 | 8 | 10 |
-| kB downloaded | 1.8 | 0.8 | 1.1 |
+| µs for each | Rust: 1,000 | 10,000 | 100,000 | Python: 1,000 | 10,000 | 100,000 |
+|---|---|---|---|---|---|---|
+| save, 100 at once | 107 / 103 | 115 / 88 | 77 / 57 | 70 / 114 | 63 / 63 | 73 / 58 |
+| the same, unique | 114 / 114 | 110 / 111 | 136 / 85 | 100 / 154 | 68 / 60 | 99 / 90 |
+| the same, with totals and a feed | 335 / 326 | 68 / 84 | 77 / 87 | 89 / 64 | 89 / 74 | 79 / 93 |
+| save and load, up to 10,000 in one transaction (Python by `save_all`) | 103 / 168 | 101 / 147 | 73 / 144 | 94 / 64 | 55 / 109 | 53 / 110 |
+| entry, in pages of 100 | 84 / 53 | 28 / 25 | 4 / 6 | 3 / 14 | 12 / 24 | 5 / 4 |
+| call of `total` | 958 / 464 | 112 / 322 | 248 / 265 | 561 / 736 | 297 / 532 | 156 / 197 |
+| record that `next_changes` gives | 34 / 15 | 5 / 7 | 9 / 14 | 33 / 30 | 11 / 13 | 23 / 34 |
+| record of a build | 110 / 53 | 22 / 25 | 46 / 55 | 42 / 57 | 50 / 40 | 37 / 35 |
+| build after one older save | 17,910 / 7,573 | 2,050 / 2,573 | 8,953 / 4,528 | 7,077 / 16,675 | 3,910 / 4,619 | 8,133 / 2,552 |
+| expired record | 128 / 56 | 24 / 34 | 65 / 62 | 76 / 88 | 39 / 40 | 43 / 43 |
+| job pushed, in a queue of a tenth of the size | 171 / 116 | 20 / 43 | 34 / 135 | 35 / 92 | 39 / 48 | 39 / 66 |
+| job taken and acknowledged, by 16 workers | 1,225 / 1,094 | 535 / 633 | 743 / 692 | 1,750 / 2,393 | 1,232 / 1,282 | 1,152 / 1,227 |
+| the same, 25 at once | 412 / 370 | 274 / 134 | 95 / 94 | 475 / 438 | 175 / 203 | 107 / 154 |
+| kB uploaded | 54 / 46 | 25 / 17 | 12 / 11 | 16 / 20 | 18 / 11 | 10 / 12 |
+| kB downloaded | 7 / 3 | 2 / 3 | 3 / 3 | 3 / 11 | 8 / 6 | 4 / 5 |
+
+Three changes came of timing odd inputs from Python on that machine, in one or two runs each:
+
+| change | before | after |
+|---|---|---|
+| A purge, which takes 8, 7 and 11 µs for each of 1,000, 20,000 and 100,000 tombstones | A first sync took 30, 315 and 3,383 ms | 0.6, 1.6 and 25 ms, just after it |
+| A claim reads only as far as the run that it has drawn | 94 µs of the client's CPU for each of 9,000 jobs, claimed 100 at a time | 50 and 52 |
+| A sweep removes a page of uploads at once | 3,056 µs for each of 300 | 39 and 80 |

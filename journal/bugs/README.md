@@ -634,5 +634,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [low-rate-scan-stalls-tenant](low-rate-scan-stalls-tenant.md) | At 300 kB a second, one reply of a snapshot's scan held up its tenant's transactions for over four seconds | fixed |
 | [stray-view-strands-client](stray-view-strands-client.md) | In a cluster with a standby, a client that first meets a node with another run's folder gets error 6000 even after that folder is emptied | fixed |
 | [reindex-resyncs](reindex-resyncs.md) | Adding an index made every device sync every record again | fixed |
+| [releases-share-a-number](releases-share-a-number.md) | Four releases were all 0.1.0 | fixed |
 | [second-page-is-empty](second-page-is-empty.md) | A query whose bounds were of the wrong type silently found nothing | fixed |
 | [one-older-save-stops-queries](one-older-save-stops-queries.md) | One save by an application's previous release failed all queries of a new index | fixed |

@@ -206,6 +206,8 @@ async fn with_upkeep(db: &Database, column: &mut Column) -> Result<()> {
     column.time("build again after one older save", 1, build()).await?;
     let expire = async { Ok(store.expire(db, Duration::MAX).await?) };
     ensure!(column.time("expire", size, expire).await? == size as u64);
+    let purge = async { Ok(store.purge_deleted(db, Duration::ZERO, Duration::ZERO).await?) };
+    ensure!(column.time("purge", size, purge).await? == size as u64);
     Ok(())
 }
 
