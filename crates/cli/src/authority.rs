@@ -10,7 +10,7 @@ use ledgerline_protocol::Trust;
 use ledgerline_runtime::real::{TENANT_SUFFIX, Tls, certificate_name, read_secret};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use time::OffsetDateTime;
 
@@ -25,9 +25,14 @@ pub struct Authority {
     certificate: String,
 }
 
+/// P-256 is as strong as the connections' AES-128, and the library's default takes many times as long to verify.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+}
+
 impl Authority {
     pub fn generate() -> Result<Self> {
-        let (key, mut parameters) = (KeyPair::generate()?, authority_parameters());
+        let (key, mut parameters) = (new_key()?, authority_parameters());
         parameters.not_before = OffsetDateTime::now_utc() - DAY;
         parameters.not_after = OffsetDateTime::now_utc() + AUTHORITY_LIFETIME;
         let certificate = parameters.self_signed(&key)?.pem();
@@ -72,7 +77,7 @@ impl Authority {
         ensure!(own.validity().is_valid(), "its certificate has expired, or is not valid yet");
 
         let issuer = Issuer::from_ca_cert_der(&der.into(), key)?;
-        let sample = CertificateParams::default().signed_by(&KeyPair::generate()?, &issuer)?;
+        let sample = CertificateParams::default().signed_by(&new_key()?, &issuer)?;
         let (_, sample) = x509_parser::parse_x509_certificate(sample.der())?;
         ensure!(
             sample.verify_signature(Some(own.public_key())).is_ok(),
@@ -112,7 +117,7 @@ impl Authority {
         if kind == Trust::Node {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
         Ok(key.serialize_pem() + &certificate.pem() + &self.certificate)
     }
