@@ -63,7 +63,7 @@ fn nodes_do_less_without_a_controller_than_at_rest() {
     });
 }
 
-/// All nodes say that they share one core, which makes the core wait as long as it can be.
+/// All nodes say that they share one core.
 async fn crowd_on_one_core(cluster: &Cluster, story: &Story) {
     let processes = cluster.machines().into_iter().flat_map(|it| it.processes());
     processes.for_each(|process| process.claim_cores(Cores { id: 1, count: 1 }));
@@ -80,14 +80,21 @@ async fn flap(cluster: &Rc<Cluster>, machine: &Machine, frozen: Duration, runnin
 
 #[test]
 fn a_crowd_has_few_roles_and_keeps_a_controller_that_waits_for_a_core() {
-    stage(Scenario::calm(100), async |cluster, story| {
+    let (waiting, running) = (SECOND * 3 / 5, SECOND / 20);
+    stage(Scenario::calm(100), async move |cluster, story| {
         crowd_on_one_core(cluster, story).await;
         let generation = view(story).cluster_state.generation.clone().unwrap();
         assert_eq!((generation.proxies.len(), generation.logs.teams.len()), (1, 1));
 
-        let (ballot, controller) = (view(story).edition.0, controller(cluster, story));
-        race(cluster.sleep(5 * SECOND), flap(cluster, &controller, SECOND * 3 / 5, SECOND / 20))
-            .await;
+        // A scheduler runs the threads that mostly sleep, and keeps a busy one waiting.
+        let (ballot, leader) = (view(story).edition.0, controller(cluster, story));
+        let starve = async {
+            loop {
+                leader.processes()[0].stall_event_loop(waiting);
+                cluster.sleep(waiting + running).await;
+            }
+        };
+        race(cluster.sleep(5 * SECOND), starve).await;
         cluster.sleep(SECOND).await;
         assert_eq!(view(story).edition.0, ballot, "the controller was deposed");
     });
