@@ -29,7 +29,7 @@ use super::{
     read_queue::{Read, ReadInFlight, Reads},
     reply::Delivery,
     request::{Request, Versioned},
-    storage::{HEDGE, HEDGE_RENEWALS, Prefer, Storage, Tried},
+    storage::{HEDGE, HEDGE_FROM_FIRST, HEDGE_RENEWALS, Prefer, Storage, Tried},
 };
 
 /// A read whose replica has been chosen.
@@ -150,7 +150,9 @@ impl<'a, R: Versioned> Lane<'a, R> {
             };
             let mut ranked = worst_first(&team.servers, locations.home(&team, position), now);
             let (best, replica) = ranked.pop().expect("a team has a server");
+            // A lone holder of the map may hang, and others be back by then.
             let hedge_after = ranked.last().map(|(next, _)| HEDGE + hedge::delay_before(next));
+            let hedge_after = hedge_after.or(Some(HEDGE_FROM_FIRST));
             let patience = patience(read.early.is_some(), version_latency, best.latency)
                 .filter(|_| is_busy && read.is_first)
                 .or_else(|| provoke("client: let any read wait for company").then_some(HEDGE));

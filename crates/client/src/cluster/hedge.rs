@@ -27,6 +27,8 @@ const HEDGE_DOUBLINGS_MAX: usize = 6;
 /// Further renewals while a server works through a burst. The other replicas have bursts of their own, and hedges
 /// would triple the work of all three disks.
 const BURST_RENEWALS: u32 = 16;
+/// A server that has answered nothing for so long after a request was overdue loses its watches.
+const SILENT_AFTER: Duration = Duration::from_millis(250);
 /// Added to the wait when the next server is itself in doubt.
 const SUSPECT_DELAY: Duration = Duration::from_millis(20);
 
@@ -275,7 +277,16 @@ impl<R: Call> Drop for Flights<'_, R> {
             if entry.is_overdue() {
                 let runtime = self.runtime.clone();
                 self.runtime.spawn(async move {
-                    match reply.await {
+                    let mut reply = reply;
+                    let prompt = runtime.patiently(SILENT_AFTER, &mut reply).await;
+                    let outcome = match prompt {
+                        Ok(outcome) => outcome,
+                        Err(_) => {
+                            entry.note_silence();
+                            reply.await
+                        }
+                    };
+                    match outcome {
                         Ok(_) => entry.succeed(runtime.now()),
                         Err(_) => entry.fail(runtime.now()),
                     }

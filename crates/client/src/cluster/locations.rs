@@ -294,14 +294,22 @@ impl Locations {
         self.moves.get()
     }
 
-    /// Runs `work`, unless the client leaves the site of `team`, which may be silent for good.
+    /// Runs `work`, unless the client leaves the site of `team`, which may be silent for good, or the team is
+    /// of the map's holders and those change: the ones that it has may all hang.
     pub(super) async fn while_at_site_of<T>(
         &self,
         team: &Team,
         work: impl Future<Output = T>,
     ) -> Option<T> {
-        race(work.map(Some), self.moves.wait_for(|moves| (*moves != team.moves).then_some(None)))
-            .await
+        let moved = self.moves.wait_until(|moves| *moves != team.moves);
+        let replaced = async {
+            if team.range != KeyRange::SYSTEM {
+                return std::future::pending().await;
+            }
+            let is_current = |[_, system]: &[Arc<Team>; 2]| std::ptr::eq(&**system, team);
+            self.cache.wait_until(|cache| !cache.map_holders.iter().all(is_current)).await
+        };
+        race(work.map(Some), race(moved, replaced).map(|()| None)).await
     }
 
     fn adopt_map_holders(&self, view: &View) {

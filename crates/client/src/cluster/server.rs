@@ -12,7 +12,7 @@ use std::{
 use futures::future::poll_fn;
 use ledgerline_protocol::Zone;
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::Instant;
+use ledgerline_runtime::{Instant, Signal};
 use parking_lot::Mutex;
 
 /// A latency that is not measured again counts half after this long, so a server that was slow
@@ -40,6 +40,8 @@ pub(super) struct Server {
     health: Mutex<Health>,
     /// Reads are [waiting](super::gathering) to leave with its next request.
     is_gathering: AtomicBool,
+    /// How often it has been found to answer nothing.
+    silences: Signal<u64>,
 }
 
 #[derive(Default)]
@@ -94,7 +96,8 @@ impl Rank {
 
 impl Server {
     pub fn new(peer: Peer) -> Arc<Self> {
-        Arc::new(Self { peer, health: Mutex::default(), is_gathering: false.into() })
+        let (health, is_gathering, silences) = Default::default();
+        Arc::new(Self { peer, health, is_gathering, silences })
     }
 
     pub fn rank(&self, now: Instant) -> Rank {
@@ -181,6 +184,12 @@ impl Server {
         .await
     }
 
+    /// Ends once other requests find the server silent. One that waits for an event cannot tell that itself.
+    pub async fn until_found_silent(&self) {
+        let before = self.silences.get();
+        self.silences.wait_until(|count| *count != before).await;
+    }
+
     /// Puts the server last in line for a while, which doubles as long as it keeps failing.
     pub fn avoid(&self, now: Instant) {
         let mut health = self.health.lock();
@@ -242,6 +251,13 @@ impl InFlight {
     pub fn mark_overdue(&mut self) {
         if !std::mem::replace(&mut self.is_overdue, true) {
             self.server.health.lock().overdue += 1;
+        }
+    }
+
+    /// Notes that it has long been overdue. The server is silent if it has answered no other meanwhile.
+    pub fn note_silence(&self) {
+        if !self.server.has_answered_since(self.sent + SLOW) {
+            self.server.silences.update(|count| *count += 1);
         }
     }
 

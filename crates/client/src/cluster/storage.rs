@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{
     Key, KeyRange, Prefetch, Value, Version,
     messages::{
@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Runtime, probe, race};
+use ledgerline_runtime::{Runtime, TimedOut, probe, race};
 
 use super::{
     hedge::{self, Miss, Outcome, Timeouts, worst_first},
@@ -25,7 +25,7 @@ use super::{
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
 pub(super) const HEDGE: Duration = Duration::from_millis(4);
-const HEDGE_FROM_FIRST: Duration = Duration::from_millis(100);
+pub(super) const HEDGE_FROM_FIRST: Duration = Duration::from_millis(100);
 pub(super) const HEDGE_RENEWALS: u32 = 3;
 /// Doubles with each round, in case the silent replica is only slow and is the only one left.
 const FINAL_WAIT_FIRST: Duration = Duration::from_millis(20);
@@ -240,7 +240,8 @@ impl Storage {
             let best = worst_first(&team.servers, None, self.runtime().now()).pop();
             let server = &team.servers[best.ok_or(Error::CorruptShardMap)?.1];
             let mut replies = server.peer.stream(&request);
-            let reply = self.runtime().timeout(WATCH_RENEWAL, replies.next());
+            let silent = server.until_found_silent().map(|()| Err(TimedOut));
+            let reply = race(self.runtime().timeout(WATCH_RENEWAL, replies.next()), silent);
             match self
                 .locations
                 .while_at_site_of(&team, reply)
