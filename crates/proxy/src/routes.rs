@@ -114,9 +114,13 @@ impl Proxy {
         loop {
             let changed = self.host.wait_for_generation(self.id(), |it| {
                 (it.proxies.len() != proxies.get() || it.resolvers != map.borrow().source)
-                    .then(|| (it.proxies.len(), it.resolvers.clone()))
+                    .then(|| (it.proxies.len(), it.resolvers.clone(), it.dismissed.clone()))
             });
-            let (count, resolvers) = changed.await;
+            let (count, resolvers, dismissed) = changed.await;
+            // Checks that need its past must not wait to find it silent.
+            dismissed
+                .iter()
+                .for_each(|it| self.routes.link_to(&self.host, it).is_given_up.set(true));
             proxies.set(count);
             map.replace(ResolverMap::new(&self.host, resolvers));
         }

@@ -83,6 +83,8 @@ pub struct Sequencer {
     routing: Signal<Routing>,
     /// The map for the next round, whose resolvers have all answered.
     next_map: RefCell<Option<Vec<ResolverPartition>>>,
+    /// The past maps up to the one that ends here are dropped early.
+    past_given_up: Cell<Option<Version>>,
     referee: RefCell<Referee>,
     cuts: Signal<CutHistory>,
     /// What has been decided since the last cut.
@@ -139,6 +141,7 @@ impl Sequencer {
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             routing: Signal::new(routing),
             next_map: RefCell::default(),
+            past_given_up: Cell::default(),
             referee: Referee::new(host.settings.window_versions).into(),
             cuts: Signal::default(),
             next_cut: RefCell::default(),
@@ -262,7 +265,8 @@ impl Sequencer {
         let settling = Duration::from_micros(SETTLING_WINDOWS * self.host.settings.window_versions);
         let mut last_payload = runtime.now();
         loop {
-            let ready = runtime.timeout(idle_interval, self.pending.wait_until(Pending::has_ready));
+            let has_work = |it: &Pending<_>| it.has_ready() || self.next_map.borrow().is_some();
+            let ready = runtime.timeout(idle_interval, self.pending.wait_until(has_work));
             if ready.await.is_ok() {
                 last_payload = runtime.now();
             } else if runtime.now() - last_payload > settling

@@ -4,6 +4,7 @@
 use std::{convert::Infallible, future::pending, rc::Rc, time::Duration};
 
 use futures::future::join_all;
+use ledgerline_host::health::timing::TIMEOUTS_NONCRITICAL;
 use ledgerline_protocol::{
     Process, ResolverPartition, Version,
     messages::{resolver::AwaitCut, sequencer::FollowRouting},
@@ -24,13 +25,16 @@ impl Sequencer {
     pub(super) fn update_routing(&self, last: Version) {
         let window_versions = self.host.settings.window_versions;
         // In the extra quarter, the map's resolvers free what is left of its history.
-        let is_spent = |until| last.since(until) > window_versions + window_versions / 4;
+        let is_spent = |until| {
+            last.since(until) > window_versions + window_versions / 4
+                || Some(until) <= self.past_given_up.get()
+        };
         if let Some(until) = self.routing.read(|routing| Some(routing.past.first()?.until))
             && (is_spent(until) || provoke("sequencer: dropped a past map early"))
         {
             self.routing.update(Routing::drop_oldest);
         }
-        if let Some(map) = self.next_map.take().filter(|map| !self.has_map(map)) {
+        if let Some(map) = self.next_map.take() {
             probe("sequencer: switched to another map of resolvers");
             self.routing.update(|routing| routing.switch_to(map, last));
         }
@@ -62,10 +66,13 @@ impl Sequencer {
             let (seated, newcomers): (Vec<_>, Vec<_>) = resolvers().partition(|it| is_seated(it));
             let adopt = async {
                 join_all(newcomers.iter().map(|it| self.greet(it))).await;
-                self.next_map.replace(Some(known.clone()));
+                // All commits may be waiting for this map, so it begins a round itself.
+                self.next_map.replace(Some(known.clone()).filter(|map| !self.has_map(map)));
+                self.pending.update(|_| ());
                 self.watch_resolvers(&newcomers).await
             };
-            let tend = async { match race(adopt, self.watch_resolvers(&seated)).await {} };
+            let watch = race(self.watch_resolvers(&seated), self.watch_past_maps());
+            let tend = async { match race(adopt, watch).await {} };
             let changed = self.host.wait_for_generation(self.generation(), |generation| {
                 (generation.resolvers != known).then(|| generation.resolvers.clone())
             });
@@ -90,6 +97,39 @@ impl Sequencer {
             self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
         }
         count
+    }
+
+    /// A resolver that has only a past map's keys cannot be dismissed, and if it lacks cuts, it spoils the checks that it
+    /// has a part in. So its map is given up, and the reads that need that are too old.
+    async fn watch_past_maps(&self) -> Infallible {
+        loop {
+            let routing =
+                self.routing.wait_for(|it| (!it.past.is_empty()).then(|| it.clone())).await;
+            let state = self.host.cluster_state();
+            let dismissed =
+                || state.iter().flat_map(|it| &it.generation).flat_map(|it| &it.dismissed);
+            let is_unwatched = |resolver: &Process| {
+                routing
+                    .present
+                    .iter()
+                    .map(|it| &it.process)
+                    .chain(dismissed())
+                    .all(|it| it != resolver)
+            };
+            let watch = async |(until, resolver): (Version, &Process)| {
+                let peer = self.host.resolver_rpc.peer(&resolver.address);
+                let limit = self.host.timeouts(TIMEOUTS_NONCRITICAL);
+                if self.host.runtime.patiently(limit, self.await_cuts(&peer)).await.is_err() {
+                    probe("sequencer: gave up a past map, whose resolver lacked cuts");
+                    self.past_given_up.update(|before| before.max(Some(until)));
+                }
+            };
+            let past = routing.past.iter();
+            let seats =
+                past.flat_map(|map| map.partitions.iter().map(|it| (map.until, &it.process)));
+            join_all(seats.filter(|(_, it)| is_unwatched(it)).map(watch)).await;
+            self.host.runtime.sleep(WATCH_INTERVAL).await;
+        }
     }
 
     /// One that lacks cuts gives verdicts that have expired, and no proofs. One in this process would be no quicker
