@@ -1,7 +1,7 @@
 # Judging a node by the time that it costs
 
 **As it stands:** a lost packet counts against a node only if it has held up a ping. A node whose event loop is overdue is excused for about a second by a watchdog thread.
-This amends [failure-detection.md](failure-detection.md).
+This amends [failure-detection.md](failure-detection.md). [Later](silence-and-load.md), probes took the place of the pings, and beats that of the watchdog.
 
 ## Packet loss
 

@@ -17,7 +17,7 @@ And status took any coordinator that was 700 ms late for one that is gone.
 
 - Nodes report which cores they may run on, and no more than four for each core count towards the cluster's size ([`shape.rs`](../../crates/controller/src/shape.rs)).
 - The norm is also taken over the coordinators alone, and over the pipeline alone.
-- A crowd has a *core wait* of up to a second ([`crowding.rs`](../../crates/host/src/crowding.rs)). It is the least failure timeout, and it slows probes and spreads out what bystanders ask of the coordinators.
+- A crowd has a *core wait* of up to a second (since [replaced](../silence-and-load.md)). It is the least failure timeout, and it slows probes and spreads out what bystanders ask of the coordinators.
 - Without a controller, all retries back off. A coordinator whose port takes a connection does not count as gone: status says that it runs, and `force-recover` refuses.
 
 On eight cores, with 1,500 saves a second offered for 20 s:

@@ -10,7 +10,9 @@ The controller did not resign, since its probes found those peers only busy.
 **Fix.** Once sealing has taken a second, the controller pings each log on the usual connection. If that takes two seconds, and a ping on the connection of heartbeats passes it, the controller resigns (`resignation.rs`).
 Only sealing is watched: a large tail fills the links by itself, and a resignation would throw that work away.
 
-**Not chosen.** Connections of its own for the recovery. Elections and the swap would need them too, and each would have to be dialled when the network is at its worst.
+**Since then** that fix is gone: seals, votes and the swap use [the probes' connections](../silence-and-load.md), which are always open.
+
+**Not chosen at first.** Connections of its own for the recovery. Elections and the swap would need them too, and each would have to be dialled when the network is at its worst.
 
 **Wrong guess.** A first story, with many small commits, passed: probes then found the links broken, and the controller resigned for that. It takes a few payloads of just under the size that goes in pieces.
 

@@ -15,6 +15,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     status::{NodeReport, Problem},
 };
+use ledgerline_runtime::Instant;
 
 use super::{
     dismissal::can_be_dismissed,
@@ -35,7 +36,6 @@ impl Controller {
     pub(super) fn assess(&self, cluster_state: &ClusterState) {
         let now = self.host.runtime.now();
         let has_news = self.roster.update(|roster| {
-            self.adapt_core_wait(roster);
             let recent = roster.members().filter(|member| now - member.heard < recent::PERIOD);
             let usual = |it: &Member| verdicts::recurring_delay(&it.report);
             let norm = norm(cluster_state, recent.clone().map(|it| (it.process(), usual(it))));
@@ -55,7 +55,7 @@ impl Controller {
             let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_NONCRITICAL));
             let (norm, present_norm) = norms.unwrap_or((stall, stall));
             let limits = Limits { norm, present_norm: present_norm.min(norm), stall, write };
-            let mut problems = problems(roster, cluster_state, self.host.address(), &limits);
+            let mut problems = problems(roster, cluster_state, self.host.address(), &limits, now);
             let is_silent =
                 |it: &&Member| it.down_since.is_some_and(|at| now - at < SILENCE_FROM_LOSS_MAX);
             let lossy = roster.members().filter(is_silent).filter(|it| it.report.links.is_lossy);
@@ -79,19 +79,6 @@ impl Controller {
         if has_news {
             self.notify();
         }
-    }
-
-    fn adapt_core_wait(&self, roster: &Roster) {
-        let members = roster.members().filter(|it| !it.is_given_up).map(Member::as_report);
-        let wait = verdicts::core_wait(members);
-        let (least, now) = (self.host.settings.failure_timeout, self.host.runtime.now());
-        let wait = wait.max(self.host.crowding.borrow().core_wait(now));
-        let wait = if wait > least { wait } else { Duration::ZERO };
-        // A crowd takes seconds to find a new controller, and one that stalls would be lost again.
-        let is_kept =
-            now - self.elected < recent::PERIOD || self.host.stalls.get().recurring > least;
-        let known = &mut self.assessment.borrow_mut().core_wait;
-        *known = if is_kept { wait.max(*known) } else { wait };
     }
 
     fn adapt_timeout(
@@ -144,10 +131,12 @@ pub(super) fn problems(
     cluster_state: &ClusterState,
     controller: &Address,
     limits: &Limits,
+    now: Instant,
 ) -> BTreeMap<Address, Problem> {
-    let is_up = |address: &Address| {
-        roster.get(address).is_some_and(|it| it.is_up() && !it.has_returned_within(REPORTS_RENEWED))
-    };
+    // A probe that meets a silent node says nothing of the link, and so nothing of its other end.
+    let was_there =
+        |it: &Member| it.is_up() && !it.has_lapsed(now) && !it.has_returned_within(REPORTS_RENEWED);
+    let is_up = |address: &Address| roster.get(address).is_some_and(was_there);
     let edges = verdicts::broken_links(roster.up().map(Member::as_report), is_up);
     let unfit = roster.up().filter(|it| verdicts::own_problem(&it.report, limits).is_some());
     let unfit = BTreeSet::from_iter(unfit.map(|member| &member.process().machine));

@@ -17,7 +17,8 @@ pub async fn has_voters(host: &Host, question: Question) -> bool {
     let Some(known) = host.cluster_state() else { return false };
     let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
     let request = host.ask_coordinator(known.clone(), question);
-    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &request);
+    let ask =
+        |voter: usize| host.control_rpc.call(&known.coordinators.members[voter].address, &request);
     let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
     while needed > 0 {
         match replies.next().await {

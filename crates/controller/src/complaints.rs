@@ -10,8 +10,11 @@ impl Controller {
     /// Keeps a generation's first complaint: it is the likeliest to name the cause, and the rest its effects.
     pub fn on_complaint(&self, complaint: Complain) {
         let (cluster_state, now) = (self.cluster_state(), self.host.runtime.now());
-        // One busy node keeps roles waiting for each other. A complaint that outlasts its excuse is repeated.
-        if cluster_state.pipeline().any(|it| self.host.watchdog.is_excused(&it.address, now)) {
+        // One busy node keeps roles waiting for each other. A complaint that outlasts that is repeated.
+        let (signs, timeout) = (&self.host.vital_signs, self.host.settings.failure_timeout);
+        if cluster_state.pipeline().any(|it| signs.is_busy(&it.address, timeout, now))
+            && !self.roster.read(|roster| roster.steadiness.is_stuck(now))
+        {
             return;
         }
         if let Some(generation) = &cluster_state.generation

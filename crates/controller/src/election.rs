@@ -37,7 +37,7 @@ impl Backoff {
         // That wait grows with the cluster, of which the number of roles is a measure.
         let roles = host.cluster_state().map_or(0, |it| it.pipeline().count());
         let (first, now) = (RETRY_DELAY.max(STAGGER * roles as u32 / 2), host.runtime.now());
-        let first = first.max(host.core_wait() / 2);
+        let first = first.max(host.lateness.get() / 2);
         (self.delay, self.last_election) = ((2 * self.delay(now)).max(first).min(BACKOFF_MAX), now);
     }
 

@@ -22,8 +22,6 @@ use super::{
 /// its time on the excess.
 const LOPSIDED: f32 = 1.4;
 const EXCESS_LOAD_MAX: f32 = 0.2;
-/// A resolver that is held back moves only to a machine whose host withholds less than this.
-const WITHHELD_SHARE_QUICK: f32 = 0.1;
 /// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
 const PROVOKED_ONE_IN: usize = 8;
 const PROVOKED_COUNT_MAX: usize = 3;
@@ -104,10 +102,7 @@ impl Controller {
         };
         if let Some(slow) = next.resolvers.iter_mut().find(is_slow) {
             let mut spares = shape::spares(roster, cluster_state);
-            spares.retain(|it| {
-                it.info.class == NodeClass::Pipeline
-                    && it.report.withheld_share < WITHHELD_SHARE_QUICK
-            });
+            spares.retain(|it| it.info.class == NodeClass::Pipeline && it.withheld_tenths() == 0);
             if let Some(spare) = self.best_first(spares, roster, cluster_state).into_iter().next() {
                 slow.process = spare;
             }
@@ -135,7 +130,7 @@ impl Controller {
             (
                 !roster.is_trusted(member.process()),
                 has_shards,
-                member.is_held_back(),
+                member.withheld_tenths(),
                 *roles,
                 address == self.host.address(),
             )

@@ -3,34 +3,37 @@
 //! A node always has one heartbeat waiting here. It is answered when the view changes or after a
 //! short hold, and the node sends the next at once. So news travels without polling, a closed
 //! socket shows a death immediately, and either side takes the other's silence for a freeze or a
-//! partition.
+//! partition. [`silence`](super::silence) says when.
 
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
+use futures::{FutureExt, future::join};
 use ledgerline_host::health::{
+    beats,
     probation::Charge,
     timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
 };
 use ledgerline_protocol::{
-    Address, Ballot, ClusterState, Machine, Process, View,
+    Address, Ballot, Process, View,
     messages::control::{Directives, Heartbeat, HeartbeatReply, Identify},
+    status::NodeClass,
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, race};
 
 use super::{
     roster::{Health, Member},
-    state::Beats,
-    state::Controller,
+    silence::is_on_every_path,
+    state::{Beats, Controller},
 };
 
 /// For the nodes that every commit waits for. A freeze is noticed after this and one timeout.
 const HOLD_SHORT: Duration = Duration::from_millis(50);
 /// In a cluster this large, nodes without a role are heard from less often.
 const LARGE_CLUSTER_NODES: usize = 64;
-/// How long a new controller waits for the nodes that matter before it places any role. It is
-/// also the whole timeout for the last controller's machine, which has timed out once already.
+/// How long a new controller waits for the nodes that matter before it places any role, or takes any for down.
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
+const NODES_TOLD_AT_ONCE: usize = 16;
 
 impl Controller {
     pub fn on_heartbeat(
@@ -39,7 +42,7 @@ impl Controller {
         responder: Responder<Heartbeat>,
     ) {
         let Some(responder) = self.admit(&mut heartbeat, responder) else { return };
-        let Heartbeat { edition, hold, sent, .. } = heartbeat;
+        let Heartbeat { edition, hold, sent, nodes_known, .. } = heartbeat;
         let process = heartbeat.info.process.clone();
         self.lost.borrow_mut().remove(&process.machine);
         let beats = self.beats.borrow_mut().entry(process.address.clone()).or_default().clone();
@@ -59,7 +62,8 @@ impl Controller {
         let this = self.clone();
         self.tasks.spawn(async move {
             let next = beats.wait_until(|beats| beats.count > beat);
-            race(next, this.answer_then_time_out(&process, edition, hold, responder)).await;
+            let known = (edition, nodes_known);
+            race(next, this.answer_then_time_out(&process, known, hold, responder)).await;
         });
     }
 
@@ -67,7 +71,7 @@ impl Controller {
     async fn answer_then_time_out(
         &self,
         process: &Process,
-        edition: (Ballot, u64),
+        (edition, nodes_known): ((Ballot, u64), usize),
         hold: Duration,
         responder: Responder<Heartbeat>,
     ) {
@@ -79,8 +83,7 @@ impl Controller {
         let silent = async {
             let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
             let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
-            let (hold, _) = self.schedule_for(&process.address);
-            let (view, directives) = (view.ok(), self.directives(hold));
+            let (view, directives) = (view.ok(), self.directives(self.hold_for(&process.address)));
             let committed = self.roster.read(|roster| roster.committed.version);
             let copy_of = self.roster.read(|roster| roster.get(&process.address)?.copy_of.clone());
             responder.send(&HeartbeatReply {
@@ -89,56 +92,40 @@ impl Controller {
                 committed,
                 is_refused: false,
                 copy_of,
+                nodes: self.nodes_for(&process.address, nodes_known),
             });
-            self.time_out(&process.address).await;
-            if hold == HOLD_SHORT {
-                self.wait_while_commits_go_on().await;
-            }
-            self.host.watchdog.wait_while_excused(&self.host.runtime, &process.address).await;
+            self.until_down(&process.address, Duration::ZERO).await;
             ("has gone silent", Charge::Stuck)
         };
         let (how, charge) = race(closed, silent).await;
         self.mark_down(process, how, charge);
     }
 
-    /// Waits for as long as the node may be silent. A long timeout may shrink meanwhile.
-    async fn time_out(&self, address: &Address) {
-        let mut waited = Duration::ZERO;
-        while let left = self.schedule_for(address).1.saturating_sub(waited)
-            && !left.is_zero()
-        {
-            self.host.runtime.sleep_patiently(left.min(INTERVAL_IDLE)).await;
-            waited += left.min(INTERVAL_IDLE);
-        }
-    }
-
-    /// A node that every commit waits for is alive if others still see commits. Then only its link to
-    /// the controller is slow, and there is no hurry.
-    async fn wait_while_commits_go_on(&self) {
-        let runtime = &self.host.runtime;
-        let stop = async {
-            let is_fresh = |at| runtime.now() - at < INTERVAL + INTERVAL / 4;
-            while self.roster.read(|roster| roster.last_commit.is_some_and(is_fresh)) {
-                probe("controller: waited for a silent node, since commits went on");
-                runtime.sleep(HOLD_SHORT).await;
-            }
-        };
-        _ = runtime.timeout(self.timeouts(TIMEOUTS_NONCRITICAL), stop).await;
-    }
-
-    /// How long the node's heartbeats are held, and how long it may then be silent.
-    fn schedule_for(&self, address: &Address) -> (Duration, Duration) {
-        let (cluster_state, noncritical) =
-            (self.cluster_state(), self.timeouts(TIMEOUTS_NONCRITICAL));
+    /// How long the node's heartbeats are held.
+    pub(super) fn hold_for(&self, address: &Address) -> Duration {
+        let cluster_state = self.cluster_state();
         let is_large = self.roster.read(|roster| roster.members().len()) >= LARGE_CLUSTER_NODES;
         if is_on_every_path(&cluster_state, address) {
-            (HOLD_SHORT, self.failure_timeout())
-        } else if !is_large || cluster_state.processes().any(|process| process.address == *address)
-        {
-            (INTERVAL.max(self.assessment.borrow().core_wait / 2), noncritical)
+            HOLD_SHORT
+        } else if !is_large || cluster_state.processes().any(|it| it.address == *address) {
+            INTERVAL
         } else {
-            (INTERVAL_IDLE, noncritical + INTERVAL_IDLE)
+            INTERVAL_IDLE
         }
+    }
+
+    /// The roster only grows, so its length tells whether a coordinator has all of it.
+    fn nodes_for(&self, address: &Address, known: usize) -> Option<Vec<Address>> {
+        self.roster.read(|roster| {
+            let count = roster.members().len();
+            let is_news = count > known || count < known && !self.is_newly_elected();
+            (is_news && self.cluster_state().coordinators.includes(address)).then(|| {
+                // A recovery needs the spares first.
+                let mut members = Vec::from_iter(roster.members());
+                members.sort_by_key(|it| it.info.class != NodeClass::Pipeline);
+                members.into_iter().map(|it| it.process().address.clone()).collect()
+            })
+        })
     }
 
     fn directives(&self, hold: Duration) -> Directives {
@@ -146,7 +133,6 @@ impl Controller {
         Directives {
             hold,
             failure_timeout: assessment.failure_timeout,
-            core_wait: assessment.core_wait,
             suspects: assessment.suspects.clone(),
             lost: self.lost.borrow().clone(),
             trim: self.trim.get(),
@@ -180,18 +166,27 @@ impl Controller {
     }
 
     /// The *roll call*: a new controller asks each role holder and suspect whether it is alive, since
-    /// a dead one will never send a heartbeat.
-    pub(super) fn call_roll(self: &Rc<Self>, last_controller: Option<&Address>) {
+    /// a dead one will never send a heartbeat. It tells those first that it is elected, and then all others.
+    pub(super) fn call_roll(self: &Rc<Self>) {
         let (cluster_state, suspects) = (self.cluster_state(), self.host.directives.get().suspects);
-        // The last controller has timed out, so its machine is probably in trouble.
-        let mut coordinators = cluster_state.coordinators.members.iter();
-        let predecessor = coordinators.find(|it| Some(&it.address) == last_controller);
-        let suspect = predecessor.map(|it| it.machine.clone());
-        let suspect = suspect.filter(|machine| *machine != self.host.info.process.machine);
         // The suspects include the machines that were missing, which status must not forget.
         for process in BTreeSet::from_iter(cluster_state.processes().chain(&suspects)) {
-            self.tasks.spawn(self.clone().check_on(process.clone(), suspect.clone()));
+            beats::announce(&self.host.control_rpc, self.host.address(), &process.address);
+            self.tasks.spawn(self.clone().check_on(process.clone()));
         }
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            let (host, nodes) = (&this.host, this.host.vital_signs.nodes.borrow().clone());
+            let others =
+                nodes.iter().filter(|it| cluster_state.processes().all(|p| p.address != **it));
+            // Each costs two handshakes, which must not hold up a recovery.
+            for some in Vec::from_iter(others).chunks(NODES_TOLD_AT_ONCE) {
+                let unheard =
+                    some.iter().filter(|it| this.roster.read(|roster| roster.get(it).is_none()));
+                unheard.for_each(|to| beats::announce(&host.control_rpc, host.address(), to));
+                host.runtime.sleep(ROLL_CALL_WAIT / 4).await;
+            }
+        });
     }
 
     /// Ends once a new controller has heard from enough nodes to say how the cluster is.
@@ -211,23 +206,19 @@ impl Controller {
         _ = self.host.runtime.timeout(ROLL_CALL_WAIT, all_heard).await;
     }
 
-    async fn check_on(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
+    async fn check_on(self: Rc<Self>, process: Process) {
         let (runtime, address) = (&self.host.runtime, &process.address);
-        let is_critical = is_on_every_path(&self.cluster_state(), address);
-        let (hold, _) = self.schedule_for(address);
-        let is_suspect = Some(&process.machine) == predecessor.as_ref();
+        let silent_for = self.host.vital_signs.unanswered_for(address, runtime.now());
         let silent = async {
-            match is_critical && is_suspect {
-                true => runtime.sleep_patiently(ROLL_CALL_WAIT).await,
-                false => self.time_out(address).await,
-            }
+            join(self.until_down(address, silent_for), runtime.sleep_patiently(ROLL_CALL_WAIT))
+                .await;
             false
         };
-        if race(async { self.host.rpc.call(address, &Identify).await.is_ok() }, silent).await {
+        if race(self.host.control_rpc.call(address, &Identify).map(|it| it.is_ok()), silent).await {
             // It may be unable to dial. If all commits wait for it, that must be found before this
             // controller resigns for being stuck, or every successor would do the same.
-            let wait = match is_critical {
-                true => hold + self.timeouts(TIMEOUTS_NONCRITICAL / 2.0),
+            let wait = match is_on_every_path(&self.cluster_state(), address) {
+                true => HOLD_SHORT + self.timeouts(TIMEOUTS_NONCRITICAL / 2.0),
                 false => INTERVAL_IDLE + self.timeouts(TIMEOUTS_NONCRITICAL),
             };
             runtime.sleep_patiently(wait).await;
@@ -236,14 +227,4 @@ impl Controller {
             self.mark_down(&process, "does not answer the new controller", Charge::Suspect);
         }
     }
-}
-
-/// Whether every commit waits for the node. Without any other, some go on.
-fn is_on_every_path(cluster_state: &ClusterState, address: &Address) -> bool {
-    cluster_state.generation.as_ref().is_some_and(|generation| {
-        let resolvers = generation.resolvers.iter().map(|resolver| &resolver.process);
-        let only_proxy = generation.proxies.iter().filter(|_| generation.proxies.len() == 1);
-        let mut nodes = resolvers.chain(only_proxy).chain([&generation.sequencer]);
-        nodes.any(|process| process.address == *address)
-    })
 }

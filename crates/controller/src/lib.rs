@@ -5,7 +5,7 @@
 //! and nobody acts on a cluster state that is not chosen.
 //!
 //! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
-//! ([`heartbeats`]), and runs two tasks:
+//! ([`heartbeats`], and their [`silence`]), and runs two tasks:
 //!
 //! - One makes all [`changes`] to the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
@@ -42,6 +42,7 @@ mod retired;
 mod roster;
 mod shape;
 mod short_teams;
+mod silence;
 mod site;
 mod snapshot_copies;
 mod stand_ins;
@@ -81,9 +82,8 @@ pub async fn run(
         probe("controller: elected");
         tracing::info!(round = ballot.round, "elected controller");
         let why = Tasks::run(&host.runtime, async |tasks| {
-            let predecessor = host.view.get().and_then(|view| view.controller.clone());
             let controller = Controller::new(host.clone(), tasks, ballot, cluster_state);
-            controller.call_roll(predecessor.as_ref());
+            controller.call_roll();
             current.set(Some(controller.clone()));
             controller.give_up_nodes();
             let kept = race(controller.keep_keepers(database), controller.count_snapshot_copies());

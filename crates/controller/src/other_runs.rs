@@ -49,7 +49,7 @@ impl Controller {
             Descent::Diverged if is_committing() => {
                 probe("controller: refused a node of another run");
                 tracing::warn!(node = %address, "a node is refused: its folder is of another run");
-                let (view, committed, copy_of) = Default::default();
+                let (view, committed, copy_of, nodes) = Default::default();
                 let directives = self.host.directives.get();
                 responder.send(&HeartbeatReply {
                     view,
@@ -57,6 +57,7 @@ impl Controller {
                     committed,
                     is_refused: true,
                     copy_of,
+                    nodes,
                 });
                 return None;
             }

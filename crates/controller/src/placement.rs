@@ -344,7 +344,7 @@ impl<'a> Assignment<'a> {
         self.candidates.sort_by_cached_key(|(member, roles)| {
             let held = self.held.get(member.process());
             let is_new = !held.is_some_and(|it| it.contains(&seat));
-            (rank(member, *roles), is_new, held.is_some(), is_new && member.is_held_back())
+            (rank(member, *roles), is_new, held.is_some(), is_new.then(|| member.withheld_tenths()))
         });
         let suited = self.candidates.iter_mut().filter(|(member, _)| suits(member));
         let chosen: Vec<_> = suited.take(count).collect();

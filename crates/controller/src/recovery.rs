@@ -15,7 +15,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
-    future::{pending, try_join, try_join_all},
+    future::{try_join, try_join_all},
     stream::{self, FuturesUnordered},
 };
 use ledgerline_host::{cursor::last_readable, health::probation::Charge, history};
@@ -304,13 +304,7 @@ impl Controller {
                 None
             };
             let gathered = async { Some(self.gather_seal_replies(&logs, suspect_logs).await) };
-            let queued = async {
-                self.until_seal_is_queued(&logs).boxed_local().await;
-                self.is_seal_queued.set(true);
-                pending().await
-            };
-            let ending = race(gathered, race(moved, queued)).await;
-            self.is_seal_queued.set(false);
+            let ending = race(gathered, moved).await;
             // The last reply may have shown that a log which has moved is in another's place.
             if let Some(ending) = ending.filter(|_| self.relocated(named) == logs) {
                 break (logs, ending);
@@ -420,7 +414,7 @@ impl Controller {
     async fn seal_reply(&self, log: &Process, seal: &Seal) -> SealReply {
         let answered = async {
             loop {
-                match self.host.rpc.call(&log.address, seal).await {
+                match self.host.control_rpc.call(&log.address, seal).await {
                     Ok(seal_reply) => {
                         if seal_reply.memory == Memory::Blank {
                             let blank = (seal.generation, log.address.clone());
@@ -681,7 +675,7 @@ impl Controller {
         request: &R,
         limit: &'a TimeLimit,
     ) -> impl Future<Output = Result<(), AttemptError>> + use<'a, R> {
-        let reply = self.host.rpc.call(&log.address, request);
+        let reply = self.host.control_rpc.call(&log.address, request);
         async move {
             let (runtime, mut reply) = (&self.host.runtime, pin!(reply));
             let (mut silence, mut silence_max) = (Duration::ZERO, self.timeouts(limit.timeouts));

@@ -7,46 +7,20 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::join_all;
-use ledgerline_host::{Host, health::timing::TIMEOUTS_NONCRITICAL};
-use ledgerline_protocol::{ClusterState, LogSet, Machine, Process, status::Problem};
+use ledgerline_host::health::timing::TIMEOUTS_NONCRITICAL;
+use ledgerline_protocol::{ClusterState, Machine, status::Problem};
 use ledgerline_runtime::{Instant, probe};
 
 use super::{
     roster::{Health, Member, Roster},
+    shape::is_crowded,
     state::Controller,
 };
 
 /// Another coordinator must have done better for this long: probes notice changes at different times.
 const OUTDONE_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// A ping that takes this long, while one on another connection passes it, is in a long queue.
-const QUEUED_TIME_MAX: Duration = Duration::from_secs(2);
-
 impl Controller {
-    /// Ends if the requests to seal wait behind the payloads of a proxy on this node. Probes take that
-    /// for a busy link, but any other controller could seal at once. Later steps of a recovery fill the
-    /// links themselves, so there a queue is no reason to resign.
-    pub(super) async fn until_seal_is_queued(&self, logs: &LogSet) {
-        let Host { runtime, rpc, bypass, .. } = &*self.host;
-        let is_queued = async |log: &Process| {
-            let mut shared = rpc.peer(&log.address).ping();
-            if runtime.patiently(QUEUED_TIME_MAX, &mut shared).await.is_ok() {
-                return false;
-            }
-            let direct = runtime.timeout(self.failure_timeout(), bypass.peer(&log.address).ping());
-            // A log that has only just woken up answers both.
-            matches!(direct.await, Ok(Ok(())))
-                && runtime.patiently(self.failure_timeout(), shared).await.is_err()
-        };
-        loop {
-            runtime.sleep(self.timeouts(TIMEOUTS_NONCRITICAL)).await;
-            if join_all(logs.teams.iter().flatten().map(is_queued)).await.contains(&true) {
-                return;
-            }
-        }
-    }
-
     /// `outdone_since` is kept from one call to the next.
     pub(super) fn reason_to_resign(
         &self,
@@ -85,11 +59,6 @@ impl Controller {
             );
         }
 
-        if self.is_seal_queued.get() && rivals.len() > 1 {
-            probe("controller: made way, since its requests wait behind payloads");
-            return Some("its recovery waits behind what its own node is sending to the logs");
-        }
-
         // Probes may pass on old connections, while heartbeats cannot open new ones. With one
         // machine that only seems down, three good ones would be left.
         let only_seems_down = |it: &&Member| {
@@ -104,8 +73,7 @@ impl Controller {
 
         let healthy = || rivals.iter().filter(|rival| !is_slow(rival));
         // Being the controller may be what makes a node slow, so resign only while most are healthy.
-        let only_waits_for_a_core = own.problem == Some(Problem::Stalls)
-            && own.report.stalls.recurring < self.assessment.borrow().core_wait;
+        let only_waits_for_a_core = own.problem == Some(Problem::Stalls) && is_crowded(roster);
         if is_slow(own)
             && !only_waits_for_a_core
             && roster.problem_to_avoid(own).is_some()

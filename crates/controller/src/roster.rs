@@ -8,6 +8,7 @@ use std::{
 use ledgerline_host::health::{
     Steadiness,
     probation::{Charge, Probations},
+    timing::{INTERVAL, INTERVAL_IDLE},
     verdicts::Report,
 };
 use ledgerline_protocol::{
@@ -104,8 +105,10 @@ pub struct Member {
     pub heard: Instant,
     /// The longest that its last heartbeat was held.
     hold: Duration,
+    /// When a heartbeat last came a whole interval late.
+    pub last_late: Option<Instant>,
     pub down_since: Option<Instant>,
-    /// When it came back, if this controller has known it to be down, or with another boot.
+    /// When it came back, if this controller has known it to be down, to have lapsed, or to have another boot.
     returned: Option<Instant>,
     /// When it was last blamed for a complaint.
     charged: Option<Instant>,
@@ -199,6 +202,11 @@ impl Member {
         now - (self.heard + self.hold)
     }
 
+    /// It has been silent for so long that probes may have failed for that.
+    pub fn has_lapsed(&self, now: Instant) -> bool {
+        self.lateness(now) > INTERVAL_IDLE / 2
+    }
+
     /// Its heartbeat is late, but has not timed out yet.
     pub fn is_overdue(&self, failure_timeout: Duration, now: Instant) -> bool {
         self.lateness(now) > failure_timeout / 3
@@ -242,6 +250,11 @@ impl Member {
     /// Whether its host withholds so much processor time that others are better for a role.
     pub fn is_held_back(&self) -> bool {
         self.report.withheld_share >= WITHHELD_SHARE_MAX
+    }
+
+    /// Orders the candidates for a role, the quickest first. Differences within a tenth are chance.
+    pub fn withheld_tenths(&self) -> u8 {
+        (self.report.withheld_share * 10.0) as u8
     }
 
     pub fn holds_map(&self) -> bool {
@@ -301,8 +314,12 @@ impl Roster {
             up_since: old.map_or(now, |old| old.up_since),
             heard: now,
             hold,
+            last_late: old
+                .and_then(|old| (old.lateness(now) > INTERVAL).then_some(now).or(old.last_late)),
             down_since: None,
-            returned: old.map_or(was_known.then_some(now), |old| old.returned),
+            returned: old
+                .filter(|old| !old.has_lapsed(now))
+                .map_or(was_known.then_some(now), |old| old.returned),
             charged: old.and_then(|old| old.charged),
             problem: old.and_then(|old| old.problem),
             unreachable_since: old.and_then(|old| old.unreachable_since),

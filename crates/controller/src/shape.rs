@@ -223,7 +223,7 @@ pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duratio
     stream::interval(servers, teams, cores(roster.up()))
 }
 
-fn is_crowded(roster: &Roster) -> bool {
+pub fn is_crowded(roster: &Roster) -> bool {
     roster.up().count() > CROWD_NODES_MIN
         && nodes_by_cores(roster.up())
             .iter()

@@ -53,6 +53,8 @@ pub struct Controller {
     pub(super) view: Signal<Rc<View>>,
     pub(super) roster: Signal<Roster>,
     pub(super) beats: RefCell<BTreeMap<Address, Signal<Beats>>>,
+    /// The nodes that have been silent for a failure timeout, and are not yet down.
+    pub(super) silent: RefCell<BTreeSet<Address>>,
     /// The nodes that are in a run which may have followed this one, and when each last said so.
     pub(super) in_later_runs: RefCell<BTreeMap<Address, Instant>>,
     /// Counts events that call for a fresh look.
@@ -89,8 +91,6 @@ pub struct Controller {
     pub(super) recovering_since: Cell<Option<Instant>>,
     /// When its first wait for stores to open ends. That is no sign of being stuck: any successor would wait too.
     pub(super) excused_until: Cell<Option<Instant>>,
-    /// Set while its requests to seal the logs wait in its own node's queues.
-    pub(super) is_seal_queued: Cell<bool>,
     pub(super) last_recovery: Cell<Instant>,
     /// Set while the roles could be placed better.
     pub(super) improvable_since: Cell<Option<Instant>>,
@@ -102,7 +102,6 @@ pub struct Assessment {
     /// What the failure timeout would be, but for delays that are over.
     pub present_timeout: Duration,
     /// As in the directives.
-    pub core_wait: Duration,
     pub payload_room_bytes: usize,
     pub load_percent: u8,
     pub stream_interval: Duration,
@@ -160,6 +159,7 @@ impl Controller {
             view: Signal::new(Rc::new(view)),
             roster: Signal::new(roster),
             beats: RefCell::default(),
+            silent: RefCell::default(),
             in_later_runs: RefCell::default(),
             news: Signal::default(),
             complaint: Cell::default(),
@@ -172,7 +172,6 @@ impl Controller {
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,
                 present_timeout: directives.failure_timeout,
-                core_wait: directives.core_wait,
                 payload_room_bytes: directives.payload_room_bytes,
                 load_percent: directives.load_percent,
                 stream_interval: directives.stream_interval,
@@ -190,7 +189,6 @@ impl Controller {
             are_logs_lost: Cell::default(),
             recovering_since: Cell::default(),
             excused_until: Cell::default(),
-            is_seal_queued: Cell::default(),
             last_recovery: Cell::new(now),
             improvable_since: Cell::default(),
             recoveries: RefCell::default(),
@@ -289,7 +287,7 @@ impl Controller {
 
     /// The failure timeout while no machine stalls.
     pub(super) fn least_timeout(&self) -> Duration {
-        self.host.settings.failure_timeout.max(self.assessment.borrow().core_wait)
+        self.host.settings.failure_timeout
     }
 
     pub(super) fn timeouts(&self, count: f32) -> Duration {

@@ -120,6 +120,7 @@ fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
     let (mut report, edition, hold): (NodeReport, _, _) = Default::default();
     report.links.are_tested = true;
     Heartbeat {
+        nodes_known: 0,
         sent: Duration::ZERO,
         info,
         report,
@@ -587,7 +588,7 @@ fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
             dismissed: Vec::new(),
         });
         let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
-        let problems = problems(&roster, &cluster_state, &process(0, 0).address, &limits);
+        let problems = problems(&roster, &cluster_state, &process(0, 0).address, &limits, now);
         assert!(problems.keys().eq([&process(4, 4).address]));
         roster.set_problems(problems, now);
     }

@@ -145,8 +145,14 @@ fn problem_avoided<'a>(
         };
         let teams = placement.teams.iter().flat_map(|team| {
             let troubled = Vec::from_iter(team.iter().filter_map(problem));
-            // Three logs are enough. If the fourth is mostly late, that will become its problem.
-            let is_harmless = team.len() > COPIES && matches!(troubled[..], [(_, Problem::Stalls)]);
+            // Three logs are enough. If the fourth is mostly late, that will become its problem, unless the cause is
+            // a host that withholds processor time: that comes and goes on all machines.
+            let is_harmless = team.len() > COPIES
+                && match troubled[..] {
+                    [(_, Problem::Stalls)] => true,
+                    [(log, Problem::SlowLog)] => roster.get(log).is_some_and(Member::is_held_back),
+                    _ => false,
+                };
             troubled.into_iter().filter(move |_| !is_harmless)
         });
         teams.chain(placement.front().filter_map(problem)).collect()

@@ -22,14 +22,13 @@ use ledgerline_runtime::{Instant, Runtime, Signal, race};
 
 use crate::{
     Histogram, Metrics, Settings,
-    crowding::Crowding,
     halt::{Halt, Reason},
     links::Prober,
     loans::Loans,
     lost::Lost,
     site_fence::Fence,
     tenant_horizon::TenantHorizon,
-    watchdog_state::WatchdogState,
+    vital_signs::VitalSigns,
 };
 
 /// What a node gives to each of its roles.
@@ -40,8 +39,10 @@ pub struct Host {
     pub resolver_rpc: Rpc,
     /// For reading the logs, where one reply may take seconds.
     pub cursor_rpc: Rpc,
-    /// For failure detection: connections that no role fills.
+    /// For heartbeats and complaints: connections that no role fills.
     pub bypass: Rpc,
+    /// For probes, votes and recoveries, which must wait behind no payload. Probes keep these connections open.
+    pub control_rpc: Rpc,
     pub intake: Intake,
     pub info: NodeInfo,
     pub settings: Settings,
@@ -64,14 +65,14 @@ pub struct Host {
     pub busy: Cell<f32>,
     /// The longest of the last few seconds.
     pub present_stall: Cell<Duration>,
-    /// When the last stall ended that could make a peer seem late.
-    pub stalled_until: Cell<Instant>,
-    pub watchdog: WatchdogState,
-    pub crowding: RefCell<Crowding>,
+    /// The least failure timeout by which this node may judge another. A node that keeps being late itself
+    /// cannot tell who is to blame for a wait.
+    pub lateness: Cell<Duration>,
+    pub vital_signs: VitalSigns,
     pub links: RefCell<Links>,
     /// Until then the node reports that its link is narrow.
     pub link_narrow_until: Cell<Instant>,
-    pub prober: Rc<RefCell<Prober>>,
+    pub prober: RefCell<Prober>,
     /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,
     /// That of the last standby's sequencer on this node.
@@ -99,13 +100,11 @@ impl Host {
     /// The length of `count` failure timeouts.
     pub fn timeouts(&self, count: f32) -> Duration {
         let current = self.directives.read(|directives| directives.failure_timeout);
-        self.settings.timeouts(count, current.max(self.core_wait()))
+        self.settings.timeouts(count, current.max(self.lateness.get()))
     }
 
-    /// See [`crate::crowding`].
-    pub fn core_wait(&self) -> Duration {
-        let own = self.crowding.borrow().core_wait(self.runtime.now());
-        self.directives.read(|directives| directives.core_wait).max(own)
+    pub fn is_coordinator(&self) -> bool {
+        self.cluster_state().is_some_and(|it| it.coordinators.includes(self.address()))
     }
 
     /// The newest chosen cluster state that the node knows.

@@ -2,7 +2,6 @@
 
 pub mod advice;
 pub mod bad_sectors;
-pub mod crowding;
 pub mod cursor;
 pub mod fence;
 pub mod formats;
@@ -26,7 +25,7 @@ pub mod snapshot_owners;
 pub mod snapshot_records;
 pub mod tenant_horizon;
 pub mod twin_file;
-pub mod watchdog_state;
+pub mod vital_signs;
 
 pub use host::{Host, OtherRuns};
 pub use metrics::{Histogram, Metrics};

@@ -111,14 +111,14 @@ impl LinkTest {
     async fn is_narrow(&self, host: &Host, logs: Vec<Address>) -> bool {
         let Some(others_time) = time_from_another(host, &logs).await else { return false };
         let limit = (others_time * NARROW_FACTOR).max(host.timeouts(NARROW_TIMEOUTS));
-        let (began, carried_before) = (host.runtime.now(), self.carried_bytes(host));
+        let carried_before = self.carried_bytes(host);
         if host.runtime.timeout(limit, time_sample(host, &logs)).await.is_ok() {
             return false;
         }
         // Any other node would be as busy with this work.
         let carried = self.carried_bytes(host).wrapping_sub(carried_before);
         let busy = others_time.mul_f64(carried as f64 / (COPIES * SAMPLE_BYTES) as f64);
-        busy < limit / NARROW_FACTOR && host.stalled_until.get() < began
+        busy.max(host.present_stall.get()) < limit / NARROW_FACTOR
     }
 }
 

@@ -67,7 +67,7 @@ impl Proposer<'_> {
         let members = &known.coordinators.members;
         let ask = |member: usize, question: &Question, round| -> LocalBoxFuture<'_, _> {
             let ask_coordinator = self.host.ask_coordinator(known.clone(), question.clone());
-            let reply = self.host.rpc.call(&members[member].address, &ask_coordinator);
+            let reply = self.host.control_rpc.call(&members[member].address, &ask_coordinator);
             reply.map(move |reply| (member, round, reply)).boxed_local()
         };
         let lost = self.host.lost.get();

@@ -7,9 +7,9 @@
 //!
 //! There are two kinds of evidence.
 //!
-//! - **A timeout has passed.** A node's heartbeat is missing (`controller/src/heartbeats.rs`), or a
-//!   pipeline role is kept waiting, and sends a [`complaint`]. The generation is replaced at once,
-//!   unless the node's [`watchdog`] says that it is only busy.
+//! - **Silence, or work without progress.** A node's heartbeat is missing (`controller/src/silence.rs`), or a
+//!   pipeline role is kept waiting, and sends a [`complaint`]. Load is neither: a node whose event loop is
+//!   overdue sends [`beats`] from another thread, and none of this waits behind the roles' requests.
 //! - **A heartbeat reports a measurement**: of links ([`probes`], [`crate::links`]), of the node's own
 //!   [`stalls`] and [`disk`], or of the logs' speed ([`laggard`]). [`verdicts`] are pure functions of
 //!   the latest reports, so a new controller comes to the same ones. They give the one failure
@@ -20,8 +20,10 @@
 //!
 //! The timeout grows with the stalls of the last minute, which spares a slow cluster needless
 //! recoveries. That memory must never delay a cure, so once commits have lost their [`steadiness`],
-//! only the stalls of the present count. Only [`crate::crowding`] raises the least timeout.
+//! only the stalls of the present count.
+//! A node that keeps being late itself also waits longer for others: see [`crate::Host::lateness`].
 
+pub mod beats;
 mod complaint;
 mod disk;
 mod laggard;
@@ -32,7 +34,6 @@ pub mod stalls;
 mod steadiness;
 pub mod timing;
 pub mod verdicts;
-pub mod watchdog;
 
 pub use self::{
     complaint::Complainer, disk::DiskHealth, laggard::Laggards, steadiness::Steadiness,

@@ -11,6 +11,7 @@ use ledgerline_protocol::status::Stalls;
 use super::{
     recent::RecentDelays,
     timing::{INTERVAL, INTERVAL_IDLE, OUTLIER_FACTOR},
+    verdicts::FAILURE_TIMEOUT_MAX,
 };
 use crate::Host;
 
@@ -24,23 +25,23 @@ const IDLE: f32 = 0.02;
 pub async fn watch(host: Rc<Host>) {
     let (runtime, mut sleeps, mut delays) =
         (&host.runtime, Sleeps::default(), RecentDelays::default());
-    let (mut is_idle, mut is_awaited) = (false, false);
+    let (mut is_idle, mut is_awaited, mut has_stalled) = (false, false, false);
     loop {
         // Sleeps of a fixed length could keep step with a CPU quota's period, and never be late.
-        let fraction = 0.1 + 0.9 * runtime.random_fraction();
+        // One that follows a long stall is short, so that a node which runs only for moments soon shows it.
+        let fraction = 0.1 + if has_stalled { 0.1 } else { 0.9 } * runtime.random_fraction();
         let sleep = if is_idle { INTERVAL_IDLE } else { INTERVAL }.mul_f64(fraction);
         let (start, before) = (runtime.now(), runtime.usage());
-        host.watchdog.expect_progress_by(is_awaited.then_some(start + sleep));
+        host.vital_signs.expect_turn_by(is_awaited.then_some(start + sleep));
         runtime.sleep(sleep).await;
         let (now, after) = (runtime.now(), runtime.usage());
         let (late, worked) = (now - (start + sleep), after.cpu - before.cpu);
         delays.add(late, now);
         // A node that is late because it works is saturated, and its role would be as heavy anywhere.
         // The work of its other threads is no such excuse.
-        sleeps.add(
-            INTERVAL.mul_f64(fraction),
-            late.saturating_sub(after.thread_cpu - before.thread_cpu),
-        );
+        let stall = late.saturating_sub(after.thread_cpu - before.thread_cpu);
+        sleeps.add(INTERVAL.mul_f64(fraction), stall);
+        has_stalled = stall > INTERVAL / 2;
         let has_role =
             host.cluster_state().is_some_and(|it| it.pipeline().any(|it| *it == host.info.process));
         is_awaited = has_role || host.controller.read(|it| it.as_ref() == Some(host.address()));
@@ -49,10 +50,9 @@ pub async fn watch(host: Rc<Host>) {
             && sleeps.longest_stall().is_zero();
         host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });
         host.present_stall.set(delays.present(now));
-        host.rpc.stall().set(delays.recurring(now).min(delays.present(now)));
-        if late * OUTLIER_FACTOR > host.settings.failure_timeout {
-            host.stalled_until.set(now);
-        }
+        let usual = delays.recurring(now).min(delays.present(now));
+        host.rpc.stall().set(usual);
+        host.lateness.set((usual * OUTLIER_FACTOR).min(FAILURE_TIMEOUT_MAX));
     }
 }
 

@@ -13,11 +13,10 @@ use std::{
 use ledgerline_protocol::{
     Address, Machine, Process,
     limits::COPIES,
-    status::{Cores, NodeReport, Problem},
+    status::{NodeReport, Problem},
 };
 
 use super::timing::OUTLIER_FACTOR;
-use crate::crowding;
 
 /// The failure timeout grows to no more than this, since a few may pass before commits resume.
 pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
@@ -48,17 +47,6 @@ pub fn norm_of<'a>(delays: impl Iterator<Item = (&'a Process, Duration)>) -> Opt
     let mut delays: Vec<_> = by_machine.into_values().collect();
     delays.sort_unstable();
     delays.get((delays.len() / 2).max(COPIES - 1)).copied()
-}
-
-/// The core wait of most machines, by the cores that their nodes share.
-pub fn core_wait<'a>(reports: impl Iterator<Item = Report<'a>> + Clone) -> Duration {
-    let mut sharing = BTreeMap::<_, u32>::new();
-    for cores in reports.clone().filter_map(|(_, report)| report.cores) {
-        *sharing.entry(cores).or_default() += 1;
-    }
-    let wait = |cores: Cores| crowding::WAIT_FOR_EACH_NODE * sharing[&cores] / cores.count.max(1);
-    let waits = reports.map(|(it, report)| (it, report.cores.map(wait).unwrap_or_default()));
-    norm_of(waits).unwrap_or_default().min(crowding::WAIT_MAX)
 }
 
 /// `log_write` is the recurring write time of the fastest log: if all are slow, none is to blame.

@@ -1,8 +1,8 @@
 //! Deciding whether lost packets make a node slow.
 //!
-//! A lost packet counts only if it has cost time: on each link, no more losses count than pings were
+//! A lost packet counts only if it has cost time: on each link, no more losses count than probes were
 //! *held* for a retransmission timeout. A full queue drops bulk data in bursts that TCP repairs at once,
-//! and a stall holds pings without any loss, so neither is taken for a bad link.
+//! and a stall holds probes without any loss, so neither is taken for a bad link.
 //!
 //! A bad peer spoils only its own link. So a node blames itself only if it is slow even without its two
 //! worst peers, and over some time, which rules out a brief outage.
@@ -15,17 +15,15 @@ use std::{
 use ledgerline_protocol::{Machine, limits::COPIES, status::Packets};
 use ledgerline_runtime::{Instant, probe};
 
-/// How long samples and verdicts last. A node sends at most 1,000 probes and pings a second, which bounds
+/// How long samples and verdicts last. A node sends at most 600 probes a second, which bounds
 /// the samples.
 const WINDOW: Duration = Duration::from_secs(5);
-/// If one ping in so many is held, the mean round trip grows by a millisecond.
-const PINGS_PER_HOLD: i64 = 200;
+/// If one probe in so many is held, its mean time grows by a millisecond.
+const PROBES_PER_HOLD: i64 = 200;
 /// To lose fewer than one packet in so many is normal on a busy connection.
 const PACKETS_PER_LOSS: i64 = 100;
-/// A verdict takes this many held pings, in as many different tenths of the window.
+/// A verdict takes this many held probes, in as many different tenths of the window.
 const HOLDS_MIN: i64 = 3;
-/// How long a late probe casts doubt on its link: long enough for pings to find any loss.
-const LATENESS_REMEMBERED: Duration = Duration::from_secs(1);
 
 /// What a connection has carried since its last probe.
 #[derive(Clone, Copy, Default)]
@@ -48,15 +46,15 @@ impl Traffic {
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
-    pings: i64,
-    held_pings: i64,
+    probes: i64,
+    held_probes: i64,
     /// In both directions.
     lost_packets: i64,
 }
 
 impl Counts {
     fn costly_losses(&self) -> i64 {
-        self.lost_packets.clamp(0, self.held_pings)
+        self.lost_packets.clamp(0, self.held_probes)
     }
 }
 
@@ -72,13 +70,16 @@ pub struct PacketLoss {
     samples: VecDeque<Sample>,
     loaded_until: Instant,
     last_losses: BTreeMap<Machine, Instant>,
-    last_late_probes: BTreeMap<Machine, Instant>,
+    /// When a probe was last held.
+    last_hold: Option<Instant>,
     lossy_until: Instant,
 }
 
 impl PacketLoss {
-    /// Takes the counts of this node's connections and of the peer's, at two probes in a row.
-    pub fn add(&mut self, peer: &Machine, before: [Packets; 2], after: [Packets; 2], now: Instant) {
+    /// Takes the counts of this node's connections and of the peer's, at two probes in a row, and whether
+    /// the second was held.
+    pub fn add(&mut self, peer: &Machine, counts: [[Packets; 2]; 2], was_held: bool, now: Instant) {
+        let [before, after] = counts;
         let traffic = [0, 1].map(|way| Traffic::between(before[way], after[way]));
         if traffic.iter().any(|it| it.sent >= PACKETS_PER_LOSS) {
             self.loaded_until = now + WINDOW;
@@ -88,52 +89,41 @@ impl PacketLoss {
             self.last_losses.insert(peer.clone(), now);
         }
         let lost_packets = traffic.iter().map(|it| it.lost).sum();
-        self.record(peer, Counts { lost_packets, ..Counts::default() }, now);
-    }
-
-    pub fn on_ping(&mut self, peer: &Machine, was_held: bool, now: Instant) {
-        self.record(peer, Counts { pings: 1, held_pings: was_held.into(), lost_packets: 0 }, now);
-        if was_held && self.is_own_fault() {
-            probe("health: a node loses packets");
-            self.lossy_until = now + WINDOW;
-        }
-    }
-
-    pub fn on_late_probe(&mut self, peer: &Machine, now: Instant) {
-        self.last_late_probes.retain(|_, at| now - *at < LATENESS_REMEMBERED);
-        self.last_late_probes.insert(peer.clone(), now);
-    }
-
-    /// Whether two links or more have lately lost packets or become slow, so that pings should test all.
-    pub fn is_in_doubt(&self, now: Instant) -> bool {
-        let lossy = self.last_losses.iter().filter(|it| now - *it.1 < WINDOW);
-        let late = self.last_late_probes.iter().filter(|it| now - *it.1 < LATENESS_REMEMBERED);
-        BTreeSet::from_iter(lossy.chain(late).map(|(peer, _)| peer)).len() > 1
-    }
-
-    fn record(&mut self, peer: &Machine, counts: Counts, now: Instant) {
         while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
         if self.is_suspected(now) {
+            let counts = Counts { probes: 1, held_probes: was_held.into(), lost_packets };
             self.samples.push_back(Sample { at: now, peer: peer.clone(), counts });
         }
+        if was_held {
+            self.last_hold = Some(now);
+            if self.is_own_fault() {
+                probe("health: a node loses packets");
+                self.lossy_until = now + WINDOW;
+            }
+        }
+    }
+
+    /// Whether two links or more have lately lost packets, and that may have cost time.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        self.last_hold.is_some_and(|at| now - at < WINDOW) && self.lossy_peers(now) > 1
     }
 
     fn is_own_fault(&self) -> bool {
         let mut links = BTreeMap::<_, Counts>::new();
         for Sample { peer, counts, .. } in &self.samples {
             let link = links.entry(peer).or_default();
-            link.pings += counts.pings;
-            link.held_pings += counts.held_pings;
+            link.probes += counts.probes;
+            link.held_probes += counts.held_probes;
             link.lost_packets += counts.lost_packets;
         }
         let mut links = Vec::from_iter(links.into_values());
         links.sort_by_key(|link| -link.costly_losses());
         let others = || links.iter().skip(COPIES - 1);
         let losses: i64 = others().map(Counts::costly_losses).sum();
-        let held = self.samples.iter().filter(|it| it.counts.held_pings > 0);
+        let held = self.samples.iter().filter(|it| it.counts.held_probes > 0);
         let tenths =
             BTreeSet::from_iter(held.map(|it| it.at.0.div_duration_f64(WINDOW / 10) as u64));
-        losses * PINGS_PER_HOLD >= others().map(|link| link.pings).sum()
+        losses * PROBES_PER_HOLD >= others().map(|link| link.probes).sum()
             && losses.min(tenths.len() as i64) >= HOLDS_MIN
     }
 
@@ -189,8 +179,7 @@ mod tests {
             let (now, peer) = (Instant(count * WINDOW / pings), count % peers);
             let ((lost, was_held), peer) = (fate(count, peer), Machine::new(peer.to_string()));
             let after = [Packets { sent: 1 + lost, lost }, Packets::default()];
-            loss.add(&peer, Default::default(), after, now);
-            loss.on_ping(&peer, was_held, now);
+            loss.add(&peer, [Default::default(), after], was_held, now);
         }
         loss.is_lossy(Instant(WINDOW))
     }

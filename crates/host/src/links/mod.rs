@@ -26,10 +26,8 @@ pub struct Link {
     /// `None` until it has been found to work, or not to.
     pub works: Option<bool>,
     pub round_trip: Option<Duration>,
-    pub last_pinged: Instant,
-    pub is_ping_pending: bool,
-    /// What the last ping took.
-    pub ping_time: Duration,
+    /// The longer of the last probe's two round trips.
+    pub slower_trip: Duration,
     /// Of this node's connection and of the peer's, at the last probe.
     pub packets: [Packets; 2],
 }

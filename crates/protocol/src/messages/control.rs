@@ -188,8 +188,6 @@ pub struct FindControllerReply {
     pub is_controller: bool,
     /// What the receiver has been told, if it has the same cluster state as the asker.
     pub lost: Declarations,
-    /// As in [`Directives::core_wait`], for a node that has no controller to tell it.
-    pub core_wait: Duration,
 }
 
 /// To the controller, which delays its reply until the view changes or the next heartbeat is due.
@@ -211,6 +209,8 @@ pub struct Heartbeat {
     pub state: Option<StateId>,
     /// The last [`HeartbeatReply::copy_of`] that this boot has had, for the next controller.
     pub copy_of: Option<Address>,
+    /// The length of the last [`HeartbeatReply::nodes`] that it has had.
+    pub nodes_known: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -224,6 +224,8 @@ pub struct HeartbeatReply {
     pub is_refused: bool,
     /// Where the node runs of whose folder this one has a copy.
     pub copy_of: Option<Address>,
+    /// For a coordinator that lacks some: all nodes that the controller has heard, whom the next must tell of itself.
+    pub nodes: Option<Vec<Address>>,
 }
 
 /// What the controller tells nodes that changes too often to belong in the view.
@@ -233,8 +235,6 @@ pub struct Directives {
     pub hold: Duration,
     /// How much silence beyond what is expected counts as a failure.
     pub failure_timeout: Duration,
-    /// How long a node that is well may wait for a core. Zero unless nodes far outnumber the cores.
-    pub core_wait: Duration,
     /// Nodes that are missing, on probation or in doubt. They and the role holders probe each other.
     pub suspects: Vec<Process>,
     /// As in [`Membership::lost`], for the next controller.
@@ -276,10 +276,13 @@ pub enum Space {
     Spent,
 }
 
-/// From a node's watchdog: its process runs, although its event loop is overdue.
+/// From a thread that runs while the node's event loop does not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StillAlive {
-    pub node: Address,
+pub enum Beat {
+    /// The event loop of the node with this address is overdue, but its process runs.
+    Busy(Address),
+    /// The node with this address has just been elected controller.
+    Elected(Address),
 }
 
 /// To the controller: this generation is stuck, and here is who seems to be at fault.
@@ -294,7 +297,7 @@ pub struct Complain {
     pub lossy_peers: u32,
 }
 
-/// To any node, which pings the asker. If that works, it says what its connection has sent and lost.
+/// To any node, which pings the asker. If that works, it says how long it took, and what its connections have sent and lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub from: Address,

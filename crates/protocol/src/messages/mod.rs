@@ -141,11 +141,11 @@ requests! {
     8  Node     Call   control::Heartbeat => control::HeartbeatReply;
     9  Node     Call   control::Complain => ();
     10 Node     Call   control::ReportDistribution => control::Membership;
-    11 Node     Call   control::Probe => Option<crate::status::Packets>;
+    11 Node     Call   control::Probe => Option<(std::time::Duration, crate::status::Packets)>;
     12 Operator Call   control::Seek => std::collections::BTreeMap<crate::Address, control::Contact>;
     13 Node     Call   control::TimeSample => Option<std::time::Duration>;
     14 Node     Call   control::Padding => ();
-    15 Node     Call   control::StillAlive => ();
+    15 Node     Notice control::Beat => ();
     16 Node     Call   control::ExchangeStandings => Option<crate::Standing>;
     17 Operator Call   control::Survey => control::DiskContents;
     18 Client   Call   control::GetFounding => Option<crate::Standing>;

@@ -4,12 +4,15 @@
 //! passed around. A chosen cluster state is a fact, and the node with the newer one passes it on. [`runs`](super::runs)
 //! says when that is not enough.
 
-use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join, stream::FuturesUnordered};
 use ledgerline_host::{
     halt::{OtherRun, Reason},
-    health::verdicts::{self, FAILURE_TIMEOUT_MAX},
+    health::{
+        timing::{BEATS_PER_TIMEOUT, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
+        verdicts::{self, FAILURE_TIMEOUT_MAX},
+    },
 };
 use ledgerline_protocol::{
     Address, ClusterState, Descent, Process,
@@ -18,7 +21,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Instant, TimedOut, race};
+use ledgerline_runtime::{Instant, race};
 
 use super::state::Node;
 
@@ -33,23 +36,13 @@ const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
 /// That search rests for half as long as it has taken, up to this: each round opens new connections.
 const WIDER_SEARCH_REST_MAX: Duration = Duration::from_secs(10);
 const SEEDS_ASKED_MAX: usize = 8;
-/// A grown failure timeout excuses one stall of the controller. For another it must first be punctual
-/// for this long, unless this node stalls too.
-const PUNCTUAL_TIME_MIN: Duration = Duration::from_secs(1);
-/// Where many nodes share a core, bystanders spread their questions over so many waits for it. If all
-/// asked every coordinator at once, the coordinators would not hear each other, and would elect again.
-const SEARCH_SPREAD_CORE_WAITS: u32 = 3;
-/// A cluster with fewer roles has too few nodes for their heartbeats to be what makes controllers late.
-const CROWD_ROLES_MIN: usize = 12;
 const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn stay_member(self: Rc<Self>) {
-        let mut last = None;
         loop {
-            let (began, controller) = (self.host.runtime.now(), self.find_controller().await);
-            let is_same = last.replace(controller.clone()).as_ref() == Some(&controller);
-            self.follow(&controller, is_same.then(|| began..self.host.runtime.now())).await;
+            let controller = self.next_controller().await;
+            self.follow(&controller).await;
             if self.host.controller.update(Option::take).is_some() {
                 tracing::info!(%controller, "lost touch with the controller");
             }
@@ -75,6 +68,30 @@ impl Node {
             }
             self.host.runtime.sleep(INFORM_SEEDS_EVERY).await;
         }
+    }
+
+    /// A new controller tells every node. So the bystanders of a large cluster first wait for that, and leave the
+    /// coordinators their processors for the election.
+    async fn next_controller(&self) -> Address {
+        let (runtime, elected) = (&self.host.runtime, &self.host.vital_signs.elected);
+        let told = async {
+            loop {
+                elected.wait_until(Option::is_some).await;
+                let Some(winner) = elected.update(Option::take) else { continue };
+                let another = elected.wait_until(Option::is_some).map(|()| None);
+                if let Some(found) = race(self.ask_until_found(&winner).map(Some), another).await {
+                    return found;
+                }
+            }
+        };
+        let sought = async {
+            let hold = self.host.directives.read(|directives| directives.hold);
+            if hold >= INTERVAL_IDLE {
+                runtime.sleep(hold.mul_f64(0.5 + runtime.random_fraction())).await;
+            }
+            self.find_controller().await
+        };
+        race(told, sought).await
     }
 
     async fn find_controller(&self) -> Address {
@@ -136,10 +153,6 @@ impl Node {
     async fn ask_until_found(&self, address: &Address) -> Address {
         let mut needs_cluster_state = false;
         loop {
-            let spread = self.host.core_wait() * SEARCH_SPREAD_CORE_WAITS;
-            if !spread.is_zero() && !needs_cluster_state && self.is_bystander() {
-                self.host.runtime.sleep(spread.mul_f64(self.host.runtime.random_fraction())).await;
-            }
             let cluster_state = self.host.cluster_state();
             let revision = cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
             let (disk, process) = (self.host.info.id, &self.host.info.process);
@@ -158,16 +171,7 @@ impl Node {
                 false => self.host.bypass.seed(address).call(&request),
             };
             match reply.await {
-                Ok(FindControllerReply {
-                    cluster_state,
-                    is_behind,
-                    is_controller,
-                    lost,
-                    core_wait,
-                }) => {
-                    if core_wait > self.host.core_wait() && self.is_bystander() {
-                        self.host.directives.update(|it| it.core_wait = core_wait);
-                    }
+                Ok(FindControllerReply { cluster_state, is_behind, is_controller, lost }) => {
                     self.learn_declarations(revision, lost);
                     needs_cluster_state = is_behind;
                     if let Some(cluster_state) = cluster_state {
@@ -235,17 +239,13 @@ impl Node {
         if !is_behind() {
             let learned = async { _ = self.host.wait_for_cluster_state(newer).await };
             let news = race(self.controller.wait_until(Option::is_some), learned);
-            let stalls = self.host.present_stall.get() > self.host.settings.failure_timeout;
-            self.host.crowding.borrow_mut().on_seeker(stalls, self.host.runtime.now());
             _ = self.host.runtime.timeout(FIND_CONTROLLER_HOLD, news).await;
-            self.host.crowding.borrow_mut().on_seeker_answered();
         }
         FindControllerReply {
             cluster_state: self.host.cluster_state().as_ref().and_then(newer),
             is_behind: is_behind(),
             is_controller: self.controller.read(Option::is_some),
             lost: self.declarations_at(theirs),
-            core_wait: self.host.core_wait(),
         }
     }
 
@@ -264,53 +264,64 @@ impl Node {
         }
     }
 
-    fn on_late_controller(&self, controller: &Address) {
-        if self.host.cluster_state().is_some_and(|it| it.pipeline().count() >= CROWD_ROLES_MIN) {
-            self.host.crowding.borrow_mut().on_late_controller(controller, self.host.runtime.now());
+    /// Ends once the controller counts as down, if it does not answer a heartbeat that it may `hold`.
+    ///
+    /// Elections wait only for the coordinators to say so. Each goes by its own lateness alone, so a controller that
+    /// stalls cannot earn itself a longer timeout. They begin their roll call meanwhile, in case it has not failed alone.
+    async fn until_silent(&self, controller: &Address, hold: Duration) {
+        let host = &self.host;
+        // A node that has just started has yet to be told how slow the cluster is.
+        let is_new = hold.is_zero() && self.is_bystander();
+        let limit =
+            if is_new { FAILURE_TIMEOUT_MAX } else { hold + host.timeouts(TIMEOUTS_NONCRITICAL) };
+        let stuck = host.runtime.sleep_patiently(limit);
+        if !host.is_coordinator() {
+            return stuck.await;
         }
+        let least = host.settings.failure_timeout.max(host.lateness.get());
+        let timeout =
+            verdicts::failure_timeout(least, host.links.borrow().round_trip, Duration::ZERO);
+        let roll_call = async {
+            host.runtime.sleep(hold + timeout / BEATS_PER_TIMEOUT).await;
+            let state = host.cluster_state();
+            let holders = state.iter().flat_map(|it| it.pipeline()).map(|it| &it.address);
+            host.vital_signs.begin_roll_call(&host.control_rpc, holders);
+        };
+        let silent = async {
+            join(host.runtime.sleep_patiently(hold + timeout), roll_call).await;
+            host.vital_signs.wait_while_busy(&host.runtime, controller, timeout).await;
+        };
+        race(silent, stuck).await
     }
 
-    /// Sends heartbeats to `controller`, until that fails or falls silent. `late` is the last time that
-    /// it kept this node waiting.
-    async fn follow(&self, controller: &Address, mut late: Option<Range<Instant>>) {
+    /// Sends heartbeats to `controller`, until that fails, falls silent or is succeeded.
+    async fn follow(&self, controller: &Address) {
         let (host, peer) = (&self.host, self.host.bypass.peer(controller));
-        let mut edition = Default::default();
+        let (mut edition, signs) = (Default::default(), &host.vital_signs);
         loop {
             let leaving = self.leaving.get();
-            let (info, report) = (host.info.clone(), self.report());
             let hold = host.directives.read(|directives| directives.hold);
-            let least = host.settings.failure_timeout.max(host.core_wait());
-            let round_trip = report.links.round_trip;
-            let short = verdicts::failure_timeout(least, round_trip, Duration::ZERO);
-            let sent = host.runtime.now();
-            let (state, copy_of) =
-                (host.cluster_state().map(|it| it.id()), self.copy_of.borrow().clone());
-            let heartbeat =
-                Heartbeat { sent: sent.0, info, report, edition, hold, leaving, state, copy_of };
-            let reply = peer.report(&heartbeat);
-            let is_excused = late.as_ref().is_none_or(|late| {
-                sent - late.end > PUNCTUAL_TIME_MIN || host.stalled_until.get() > late.start
+            let reply = peer.report(&Heartbeat {
+                sent: host.runtime.now().0,
+                info: host.info.clone(),
+                report: self.report(),
+                edition,
+                hold,
+                leaving,
+                state: host.cluster_state().map(|it| it.id()),
+                copy_of: self.copy_of.borrow().clone(),
+                nodes_known: signs.nodes.borrow().len(),
             });
-            let timeout =
-                if is_excused { host.timeouts(1.0) } else { host.timeouts(1.0).min(short) };
-            // The controller has a whole crowd to answer, and gets no more of a core for that.
-            let timeout = timeout.max(2 * host.core_wait());
-            // A node that has just started has yet to be told how slow the cluster is.
-            let is_new = hold.is_zero() && self.is_bystander();
-            let limit = if is_new { FAILURE_TIMEOUT_MAX } else { hold + timeout.max(hold) };
             // The controller must stop counting on this node at once, and not when its hold has ended.
             let leaves =
                 self.leaving.wait_until(|is_leaving| *is_leaving != leaving).map(|()| None);
-            let silence = async {
-                host.runtime.sleep_patiently(limit).await;
-                host.watchdog.wait_while_excused(&host.runtime, controller).await;
-                Err(TimedOut)
-            };
-            let HeartbeatReply { view, directives, committed, is_refused, copy_of } =
-                match race(race(reply.map(Ok), silence).map(Some), leaves).await {
-                    Some(Ok(Ok(reply))) => reply,
-                    Some(Ok(Err(_))) => return,
-                    Some(Err(TimedOut)) => return self.on_late_controller(controller),
+            let succeeded = signs.elected.wait_until(|it| it.iter().any(|it| it != controller));
+            let lost = race(self.until_silent(controller, hold), succeeded);
+            let HeartbeatReply { view, directives, committed, is_refused, copy_of, nodes } =
+                match race(race(reply.map(Result::ok), lost.map(|()| None)).map(Some), leaves).await
+                {
+                    Some(Some(reply)) => reply,
+                    Some(None) => return,
                     None => continue,
                 };
             if is_refused {
@@ -321,9 +332,8 @@ impl Node {
                 return std::future::pending().await;
             }
             self.copy_of.replace(copy_of);
-            if host.runtime.now() - sent > hold + short {
-                late = Some(sent..host.runtime.now());
-            }
+            nodes.map(|nodes| signs.nodes.replace(nodes));
+            signs.end_roll_call();
             self.committed.update(|known| committed.max(known));
             if host.directives.read(|old| *old != directives) {
                 host.directives.set(directives);

@@ -37,7 +37,7 @@ use ledgerline_distributor as distributor;
 use ledgerline_host::{
     Host, Settings,
     halt::{Erased, Reason},
-    health::{probes, stalls, watchdog},
+    health::{beats, probes, stalls},
     memory::Share,
 };
 use ledgerline_log::Log;
@@ -165,7 +165,7 @@ pub async fn run(
         node.spawn_for_run(node.clone().look_for_revived_runs());
         tasks.spawn(node.clone().stop_if_revived());
         tasks.spawn(stalls::watch(node.host.clone()));
-        tasks.spawn(watchdog::run(node.host.clone()));
+        tasks.spawn(beats::run(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().test_disk());
         tasks.spawn(Bookmark::keep(node.host.clone(), node.storage.clone(), node.disk.clone()));
@@ -198,7 +198,6 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
     let directives = Directives {
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
-        core_wait: Duration::ZERO,
         suspects: Vec::new(),
         lost: Default::default(),
         trim: BatchNumber(0),
@@ -213,6 +212,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         resolver_rpc: rpc.separate(),
         cursor_rpc: rpc.separate(),
         bypass: rpc.separate(),
+        control_rpc: rpc.separate(),
         intake: Intake::new(settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
             .allowing_for(rpc.stall())
             .limiting_clients(settings.client_connections_max)
@@ -237,10 +237,9 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         stalls: Cell::default(),
         busy: Cell::default(),
         present_stall: Cell::default(),
-        stalled_until: Cell::default(),
         link_narrow_until: Cell::default(),
-        watchdog: Default::default(),
-        crowding: Default::default(),
+        lateness: Cell::default(),
+        vital_signs: Default::default(),
         links: Default::default(),
         prober: Default::default(),
         storage_lag,

@@ -3,10 +3,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_host::{
-    health::{probes, watchdog},
-    link_speed,
-};
+use ledgerline_host::{health::probes, link_speed};
 use ledgerline_protocol::{
     GenerationId, View,
     messages::{
@@ -14,10 +11,10 @@ use ledgerline_protocol::{
         backup::{ReadClock, RunTask},
         changes::{FollowChanges, HoldChanges},
         control::{
-            AskAboutRun, Complain, Configure, ConfirmStart, DeclareLost, ExchangeStandings,
+            AskAboutRun, Beat, Complain, Configure, ConfirmStart, DeclareLost, ExchangeStandings,
             FindController, FollowView, GetFounding, GetMetrics, GetStatus, Heartbeat, Identify,
-            Identity, Learn, Padding, Probe, ReportDistribution, ReportTransactions, Seek,
-            StillAlive, Survey, TimeSample,
+            Identity, Learn, Padding, Probe, ReportDistribution, ReportTransactions, Seek, Survey,
+            TimeSample,
         },
         coordinator::{AskCoordinator, Question},
         log::{ReadDropped, Seal},
@@ -247,16 +244,13 @@ impl Node {
                     reply.send(&link_speed::on_time_sample(&this.host, ask).await)
                 })
             }),
-            StillAlive::TAG => incoming.call().map(|(notice, reply)| {
-                watchdog::on_still_alive(host, notice);
-                reply.send(&());
-            }),
             ReportTransactions::TAG => {
                 incoming.call().map(|(ReportTransactions(report), reply)| {
                     reply.meter().inspect(|it| it.reports.lock().add(host.runtime.now(), &report));
                     reply.send(&());
                 })
             }
+            Beat::TAG => incoming.notice().map(|beat| host.vital_signs.hear(beat, &host.runtime)),
             Padding::TAG => incoming.call().map(|(Padding(_), reply)| reply.send(&())),
             Seek::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })
