@@ -253,8 +253,14 @@ impl Drive {
     pub fn written_bytes(&self, prefix: &str) -> usize {
         let state = self.folder.0.lock();
         let file = state.files.iter().rfind(|(name, _)| name.starts_with(prefix));
-        file.and_then(|(_, file)| file.lock().iter().rposition(|&it| it != 0))
-            .map_or(0, |it| it + 1)
+        file.map_or(0, |(_, file)| unpadded_len(&file.lock()))
+    }
+
+    /// Likewise, for all such files together.
+    pub fn all_written_bytes(&self, prefix: &str) -> usize {
+        let state = self.folder.0.lock();
+        let files = state.files.iter().filter(|(name, _)| name.starts_with(prefix));
+        files.map(|(_, file)| unpadded_len(&file.lock())).sum()
     }
 
     pub fn flip_bit(&self) {
@@ -629,4 +635,8 @@ impl Timing for EngineTiming {
     fn is_cold(&self) -> bool {
         self.folder.0.lock().rng.chance(self.cold_chance)
     }
+}
+
+fn unpadded_len(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1)
 }

@@ -311,7 +311,9 @@ fn a_log_writes_each_payload_once() {
         let generation = with_order_team(cluster, story).await;
         let logs = machines(cluster, generation.logs.teams.iter().flatten());
         let written = || {
-            logs.iter().map(|it| it.nodes[0].drive.borrow().written_bytes("log-")).sum::<usize>()
+            logs.iter()
+                .map(|it| it.nodes[0].drive.borrow().all_written_bytes("log-"))
+                .sum::<usize>()
         };
         let (database, before) = (application(cluster), written());
         for key in 0..100u8 {
