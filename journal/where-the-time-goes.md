@@ -56,5 +56,5 @@ One resolver's host withheld half of its cores, while 26 pipeline nodes were spa
 - **A killed sequencer,** at 100,000 a second, left a gap of 0.5 s, and p99 was back in about three. A resolver was frozen in a step that was already behind. That step's median was 1.8 s, a save took 2.4 attempts, and the slowest 26 s.
 - **Overload wastes work.** With 250,000 offered, a save took 1.65 attempts, and less was done than with 150,000.
 - **The distributor copied 285 GB,** four fifths of all copies, after the load had ended. No storage node had failed or joined.
-- **One storage node was saturated in most later steps,** with 30,000 to 48,000 reads a second, although most of its data had been moved away. We did not trace that.
+- **One storage node was saturated in most later steps,** with 30,000 to 48,000 reads a second, although most of its data had been moved away. [It was probably the notices of restores](fewer-messages.md#the-storage-node-that-was-saturated).
 - **The backup could restore nothing** after ten minutes, since its first snapshot is paced for hours. `backup stop` waited for it, for over ten minutes.
