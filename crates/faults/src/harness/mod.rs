@@ -141,6 +141,8 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         .dir
         .clone()
         .unwrap_or(std::env::temp_dir().join(format!("ledgerline-faults-{seed}")));
+    // The backup's URL is made of it.
+    let folder = std::path::absolute(folder)?;
     fs::create_dir(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
     println!("Seed {seed}, {shape:?}, in {}", folder.display());
 
