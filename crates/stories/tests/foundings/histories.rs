@@ -636,6 +636,26 @@ fn a_forced_recovery_waits_for_the_disk_of_a_last_log_that_cannot_read() {
     });
 }
 
+/// The other coordinators lose the log first. Or the controller might resign, and the next would wait at the seal.
+#[test]
+fn a_forced_recovery_whose_controller_stays_takes_an_absent_last_log_for_no_gap() {
+    play_with_one_log_left(async |cluster, last| {
+        let others = cluster.machines().into_iter().skip(1).map(|it| it.id);
+        let links = links_between(last, others);
+        let absence = async {
+            cluster.sleep(20 * SECOND).await;
+            cluster.network.cut(&links);
+            cluster.sleep(5 * SECOND).await;
+            cluster.cut_power(last);
+            cluster.network.heal(&links);
+            start_stores(cluster);
+            cluster.sleep(20 * SECOND).await;
+            cluster.restore_power(last);
+        };
+        futures::join!(force_recovery(cluster), absence).0
+    });
+}
+
 /// The blocks are those that it wrote last, or end just before them.
 #[test]
 fn a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_at_its_start() {
