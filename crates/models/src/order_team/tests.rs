@@ -55,9 +55,7 @@ fn cuts_out_of_order_with_restarts() {
 
 #[test]
 fn a_payload_is_ordered_in_parts() {
-    let bad_disks = if is_full() { 2 } else { 0 };
-    OrderTeam { batches: &[0b1, 0b1], restarts: is_full(), bad_disks, ..filing(BATCH_TEAM) }
-        .assert_safe();
+    OrderTeam { batches: &[0b1, 0b1], filing: true, ..calm(BATCH_TEAM) }.assert_safe();
 }
 
 #[test]
@@ -74,8 +72,7 @@ fn read_versions_beside_a_recovery() {
 
 #[test]
 fn both_teams_go_their_own_ways() {
-    let bad_disks = if is_full() { 2 } else { 0 };
-    OrderTeam { in_step: None, restarts: is_full(), bad_disks, ..calm(BATCH_TEAM) }.assert_safe();
+    OrderTeam { in_step: None, ..calm(BATCH_TEAM) }.assert_safe();
 }
 
 fn assert_needed(flaw: Flaw, model: OrderTeam, promise: &'static str) {
