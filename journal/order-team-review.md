@@ -29,7 +29,7 @@ It leaves out segments, deadlines, refused transactions, and all that follows th
 
 ## Mutants
 
-All were compiled into one tree, where a variable of the environment chose one. 25 `--ordered` seeds caught eight of the order team's thirteen.
+All ran from one tree, where a variable of the environment chose one. Each patch was also type-checked alone, and one needed a fix. 25 `--ordered` seeds caught eight of the order team's thirteen.
 
 | not caught by those | caught by |
 |---|---|
