@@ -28,6 +28,9 @@ A move must still lower one sum over all servers, so balancing still ends. Two t
 
 A disk's target goes by what it holds and what it has to spare, with a small weight on the latter. Space comes back long after a shard has left, so a target in proportion to free space would feed on its own moves.
 
+One server that drifted past a tenth used to have all evened out: 16 real nodes under the steady main job moved 4% of the data for it. Now only servers that are off by a twentieth take part.
+With the same job, 500 MB at 4,000 saves a second, they moved 18% of the data while it was loaded, and nothing in the next 100 s.
+
 ## Copies give way
 
 The distributor says whether copies can wait, and the heartbeats carry that to every node. Then source and destination each charge a chunk's counted work to a quarter of their idle time, or to 4% of all time if that is more or commits are being slowed.
@@ -44,9 +47,10 @@ Five real nodes with 3 million rows of 100 bytes were joined by five more, under
 
 ## What failed
 
-- Timing a load from its last rise was not enough. Smoothing keeps a load on the books for seconds after it has gone, and it then seems to have lasted: the model copied five times its data under a load that jumped every 3 s. A fall now restarts the clock too, and it copies 0.15%.
-- Copies at first gave way in an empty cluster too, until the news of a load had gone round. On 136 simulated nodes the fullest server then had 1.42 times the mean during a load of 600 MB, against 1.13 before. Without that it has 1.24.
-  Letting work speak against no move changed nothing (1.21).
+- Timing a load from its last rise was not enough. Smoothing keeps a load on the books for seconds after it has gone, and it then seems to have lasted: the model copied five times its data under a load that jumped every 3 s. A fall now restarts the clock too, and it copies nothing.
+- A busy server was searched for moves, and gave up shards for a small gain in bytes that nobody needed. We first blamed merges of slivers.
+- Copies at first gave way in an empty cluster too, until the news of a load had gone round. On 136 simulated nodes the fullest server then had 1.42 times the mean during a load of 600 MB, against 1.13 before. Without that it had 1.24, and with all later changes 1.10, at the same speed as before.
+  Letting work speak against no move changed nothing (1.21). Letting it speak for any gave 1.08, which is not worth a rule.
 - Our first runs showed p99 four times the calm one, with servers no busier than before. All nodes were in one scheduling group of a crowded machine, and so the destinations took the sources' processors.
 
 ## Not done

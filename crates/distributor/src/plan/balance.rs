@@ -24,7 +24,8 @@ use super::{
     moves::Urgency,
 };
 
-/// Balancing starts when a server's bytes are this far from its target, and goes on while moves pay.
+/// Balancing starts when a server's bytes are this far from its target, and goes on for those that are
+/// half as far. In a cluster that is filling it goes on while moves pay, since they are cheapest then.
 const BYTES_TOLERANCE: f64 = 0.10;
 /// Work costs nothing up to this multiple of a server's target.
 const WORK_FREE: f64 = 1.1;
@@ -87,6 +88,10 @@ struct Scales {
     fair: Load,
     /// A difference in the weight of bytes that is ignored, on top of the tolerance and the margin.
     slack: f64,
+    /// The fullness of all servers together.
+    mean: f64,
+    /// Bytes alone move no shard between servers that are this near to that.
+    near: f64,
 }
 
 impl Planner {
@@ -112,12 +117,13 @@ impl Planner {
         if self.now < self.balancer.paused_until {
             return;
         }
-        let fair = self.fair_share();
-        let scales = Scales { fair, slack: self.handoff_slack_bytes() as f64 / fair.bytes as f64 };
         let eligible = self.roster.servers().filter(|it| it.is_healthy() && it.takes_a_share());
         let mut servers: Vec<Replica> = eligible.map(|server| server.replica.clone()).collect();
-        let (mut moves, mut failures) = (0, 0);
+        let (mut scales, mut moves, mut failures) = (self.scales(&servers), 0, 0);
         let evens_bytes = self.balancer.is_active || self.is_lopsided(&servers, &scales);
+        if !evens_bytes {
+            scales.near = f64::INFINITY;
+        }
         while moves < MOVES_PER_TURN && failures < FAILURES_PER_TURN {
             let standing = |server: &Replica| self.standing(server.node, &scales);
             servers.sort_by_cached_key(|server| Reverse(standing(server).weight().to_bits()));
@@ -144,11 +150,21 @@ impl Planner {
         }
     }
 
+    fn scales(&self, servers: &[Replica]) -> Scales {
+        let fair = self.fair_share();
+        let bytes: u64 = servers.iter().map(|server| self.map.load_of(server.node).bytes).sum();
+        let targets: f64 = servers.iter().map(|server| self.targets.of(server.node)).sum();
+        Scales {
+            fair,
+            slack: self.handoff_slack_bytes() as f64 / fair.bytes as f64,
+            mean: bytes as f64 / fair.bytes as f64 / targets,
+            near: if self.may_be_filling() { 0.0 } else { BYTES_TOLERANCE / 2.0 },
+        }
+    }
+
     fn is_lopsided(&self, servers: &[Replica], scales: &Scales) -> bool {
-        let all = Vec::from_iter(servers.iter().map(|server| self.standing(server.node, scales)));
-        let mean = all.iter().map(|it| it.fullness * it.target).sum::<f64>()
-            / all.iter().map(|it| it.target).sum::<f64>();
-        all.iter().any(|it| (it.fullness - mean).abs() > BYTES_TOLERANCE + scales.slack)
+        let mut all = servers.iter().map(|server| self.standing(server.node, scales));
+        all.any(|it| (it.fullness - scales.mean).abs() > BYTES_TOLERANCE + scales.slack)
     }
 
     /// Makes the best move to be found for some of a server's shards.
@@ -249,8 +265,10 @@ impl Planner {
         let (owners, shard) = (&entry.shard.owners, scales.weigh(entry.load));
         let cost = |excess: f64| excess.max(0.0).powi(2) / 2.0;
         let (mut for_bytes, mut for_work, mut worth) = (0.0, 0.0, 0.0);
+        let mut is_needed = false;
         for leaving in owners.iter().filter(|owner| !includes(team, owner.node)) {
             let it = self.standing(leaving.node, scales);
+            is_needed |= it.fullness > scales.mean + scales.near;
             for_bytes += shard.bytes * (it.fullness - shard.bytes / it.target / 2.0);
             for_work += (cost(it.excess) - cost(it.excess - shard.work) - shard.work * MARGIN.work)
                 .max(0.0);
@@ -264,10 +282,12 @@ impl Planner {
             if it.fullness + added > BYTES_MAX && shard.bytes > shard.work / 8.0 {
                 return 0.0;
             }
+            is_needed |= it.fullness < scales.mean - scales.near;
             for_bytes -= shard.bytes * (it.fullness + added / 2.0 + MARGIN.bytes + scales.slack);
             for_work -= cost(it.excess + shard.work) - cost(it.excess);
         }
-        for_bytes + f64::min(for_work, worth)
+        let for_work = f64::min(for_work, worth);
+        if is_needed || for_work > 0.0 { for_bytes + for_work } else { 0.0 }
     }
 
     fn has_work_lasted(&self, entry: &Entry) -> bool {

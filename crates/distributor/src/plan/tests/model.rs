@@ -464,7 +464,7 @@ pub fn key(cell: usize) -> Key {
     (cell as u32).to_be_bytes().to_vec().into()
 }
 
-fn cells_of(range: &KeyRange) -> Range<usize> {
+pub fn cells_of(range: &KeyRange) -> Range<usize> {
     let cell = |key: &[u8]| match key {
         [] => 0,
         SYSTEM_BEGIN => CELLS,

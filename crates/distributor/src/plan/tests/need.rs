@@ -71,8 +71,7 @@ fn noise_in_the_traffic_moves_nothing() {
 #[test]
 fn work_moves_only_if_a_server_is_short_of_time_and_it_has_lasted() {
     assert_eq!(copied_under_a_jumping_load(settled(16), 20), 0);
-    // A sliver that was cut off may go to merge with its other neighbour.
-    assert!(copied_under_a_jumping_load(short_of_time(16), 3) < MB);
+    assert_eq!(copied_under_a_jumping_load(short_of_time(16), 3), 0);
     assert!(copied_under_a_jumping_load(short_of_time(16), 20) > 50 * MB);
 }
 
@@ -99,6 +98,24 @@ fn a_steady_uneven_load_on_noisy_machines_moves_next_to_nothing() {
     let copied = model.copied_bytes - before;
     assert!(copied < 30_000 * MB / 100, "{} MB", copied / MB);
     assert_none_overworked(&model);
+}
+
+#[test]
+fn one_server_that_drifts_too_far_does_not_have_all_evened_out() {
+    let mut model = Model::new(40);
+    model.fill(40_000 * MB);
+    model.run(90);
+    let (before, mut random) = (model.copied_bytes, 1);
+    let owner = model.servers[20].replica.clone();
+    for shard in model.shards().iter().filter(|shard| shard.range != KeyRange::SYSTEM) {
+        let percent = if shard.owners.contains(&owner) { 112 } else { 85 + next(&mut random) % 30 };
+        let cells = &mut model.cells[model::cells_of(&shard.range)];
+        cells.iter_mut().for_each(|cell| cell.bytes = cell.bytes * percent / 100);
+    }
+    model.run(60);
+    let copied = model.copied_bytes - before;
+    assert!((1..40_000 * MB / 50).contains(&copied), "{} MB", copied / MB);
+    assert_even(&model.totals(|cell| cell.bytes), 0.1);
 }
 
 /// The bytes of each server, once three more have joined those that `place` has changed.
