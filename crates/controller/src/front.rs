@@ -4,7 +4,7 @@
 //! the sequencer [hands the key ranges over](ledgerline_protocol::routing). An operator's counts are
 //! left to a recovery, which can place every role anew.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
     ClusterState, Generation, Process, ResolverPartition, status::NodeClass,
@@ -18,10 +18,10 @@ use super::{
     state::Controller,
 };
 
-/// The ranges are cut anew when a resolver has this many times its share of the work, and spends this much of
+/// The ranges are cut anew when a resolver has this many times the work that any would have then, and spends this much of
 /// its time on the excess.
-const LOPSIDED: f32 = 1.4;
-const EXCESS_LOAD_MAX: f32 = 0.2;
+const LOPSIDED: f32 = 1.3;
+const EXCESS_LOAD_MAX: f32 = 0.15;
 /// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
 const PROVOKED_ONE_IN: usize = 8;
 const PROVOKED_COUNT_MAX: usize = 3;
@@ -157,19 +157,16 @@ fn resized(
     holders.into_iter().chain(spares).chain([sequencer.clone()]).take(count).collect()
 }
 
-/// Whether a resolver has far more than its share, and of keys that can be divided.
+/// Whether a resolver is busy with far more than its share, and other ranges would do better.
 fn is_lopsided(roster: &Roster, resolvers: &[ResolverPartition]) -> bool {
-    let members = resolvers.iter().filter_map(|it| roster.get(&it.process.address));
-    // A load that has only just begun counts at once.
-    let work = members.filter_map(|Member { report, load, .. }: &Member| {
-        Some((report.resolver.as_ref()?, load.short()?.max(report.busy)))
-    });
-    let total = work.clone().map(|(report, _)| report.ranges_per_second).sum::<u64>();
-    let share = total as f32 / resolvers.len() as f32;
-    work.into_iter().any(|(report, load)| {
-        let ranges = report.ranges_per_second as f32;
-        ranges > LOPSIDED * share
-            && load * (1.0 - share / ranges) >= EXCESS_LOAD_MAX
-            && 2 * BTreeSet::from_iter(&report.quantiles).len() > report.quantiles.len()
+    let Some(better) = roster.key_load.cut(resolvers.len()) else { return false };
+    let fair = roster.key_load.shares(&better).into_iter().fold(0.0, f32::max);
+    let begins = Vec::from_iter(resolvers.iter().map(|it| it.begin.clone()));
+    resolvers.iter().zip(roster.key_load.shares(&begins)).any(|(resolver, share)| {
+        let member = roster.get(&resolver.process.address);
+        // A load that has only just begun counts at once.
+        let load = member.and_then(|it| Some(it.load.short()?.max(it.report.busy)));
+        share > LOPSIDED * fair
+            && load.is_some_and(|it| it * (1.0 - fair / share) >= EXCESS_LOAD_MAX)
     })
 }

@@ -29,6 +29,7 @@ mod front;
 mod heartbeats;
 mod keepers;
 mod kept_data;
+mod key_load;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;

@@ -456,26 +456,7 @@ pub(super) fn in_new_ranges(
 /// Cuts the key space so that each resolver gets an equal part of the recent work.
 fn resolver_begins(roster: &Roster, cluster_state: &ClusterState, resolvers: usize) -> Vec<Key> {
     let partitions = cluster_state.generation.iter().flat_map(|generation| &generation.resolvers);
-    let reports =
-        partitions.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());
-    let mut samples = Vec::new();
-    for report in reports {
-        let weight = report.ranges_per_second as f64 / (report.quantiles.len() + 1) as f64;
-        samples.extend(report.quantiles.iter().map(|key| (key, weight)));
-    }
-    samples.sort_by_key(|&(key, _)| key);
-    let total: f64 = samples.iter().map(|(_, weight)| weight).sum();
-
-    let mut begins = vec![Key::new()];
-    let mut passed = 0.0;
-    for (key, weight) in samples {
-        passed += weight;
-        let due = passed >= total * begins.len() as f64 / resolvers as f64;
-        if due && begins.len() < resolvers && Some(key) > begins.last() {
-            begins.push(key.clone());
-        }
-    }
-    if begins.len() == resolvers {
+    if let Some(begins) = roster.key_load.cut(resolvers) {
         return begins;
     }
     if partitions.clone().count() == resolvers {

@@ -20,6 +20,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
+use super::key_load::KeyLoad;
+
 /// A cluster that is starting or growing is left to settle before any optional recovery.
 const SETTLE: Duration = Duration::from_secs(1);
 /// Nodes that come and go for longer than this are no longer waited for, since one may never stop.
@@ -61,6 +63,7 @@ pub struct Roster {
     pub steadiness: Steadiness,
     /// How much work the logs have had, in full teams.
     pub team_work: FadingPeak,
+    pub key_load: KeyLoad,
     /// When a node last came or went.
     last_change: Instant,
     /// The first change that followed a quiet time of [`SETTLE`].
@@ -304,6 +307,10 @@ impl Roster {
                 !old.report.is_opening_store && applied(&old.report) < applied(&report);
             old.has_kept_up || has_advanced && behind_since.is_none()
         });
+        let known = old.and_then(|old| old.report.resolver.as_ref());
+        if let Some(resolver) = report.resolver.as_ref().filter(|it| Some(*it) != known) {
+            self.key_load.add(resolver, now);
+        }
         let new = Member {
             info,
             named_zone,
