@@ -10,7 +10,7 @@ use super::Log;
 
 /// The most that the cache holds. Only a subscriber that has fallen behind wants older batches, and
 /// it can have them from disk. But each then reads them whole, and a backup's many workers start seconds behind.
-const BYTES_MAX: usize = 1 << 30;
+const BYTES_MAX: usize = 4 << 30;
 /// The ids of batches that have left the cache get up to this part of the log's share.
 const IDS_DIVISOR: usize = 8;
 /// What a cached batch costs beyond its mutations and ids.

@@ -2,9 +2,10 @@
 //!
 //! All parts end a file at the same batch, every two seconds of versions, which ends a *round*. The
 //! manifest takes only whole rounds. So it never has one part's commits without another's, and after
-//! any round the parts can be cut anew, or given to other nodes.
+//! any round the parts can be cut anew, or given to other nodes. After a surge, one part could take many seconds to
+//! finish a round. So that round is begun again with better parts.
 
-use std::collections::VecDeque;
+use std::{cell::RefCell, collections::VecDeque, future::pending};
 
 use futures::future::try_join_all;
 use ledgerline_backup::{Result, manifest::LogFile, parts::cut_evenly};
@@ -12,7 +13,7 @@ use ledgerline_protocol::{
     Key, KeyRange, Version,
     messages::backup::{Task, TaskReport},
 };
-use ledgerline_runtime::{probe, provoke};
+use ledgerline_runtime::{Signal, probe, provoke, race};
 
 use super::{
     session::{IDLE_TICKS, Session},
@@ -24,6 +25,8 @@ const TICKS_PER_ROUND: u32 = 2;
 /// A part should fill about this many files in a round: 23 MB/s with 2 GiB of memory, and at most
 /// 64 MB/s. Its worker is then mostly idle, and catches up quickly.
 const FILES_PER_ROUND: u64 = 8;
+/// A round may be begun again once a part has filled so many, and twice as many after each time in a row.
+const OUTGROWN_FILES: usize = 2 * FILES_PER_ROUND as usize;
 /// A load that outgrows one part may be about to grow tenfold, and a part that falls behind costs the logs
 /// much. So it gets at least a worker for each so many nodes.
 const NODES_FOR_EACH_PART: usize = 4;
@@ -37,6 +40,8 @@ enum Interruption {
     /// The next commits are lost.
     Gap,
     Failed(Failure),
+    /// The round is to be begun again, with these parts.
+    Outgrown(Vec<KeyRange>),
 }
 
 /// What one part has copied in one round.
@@ -53,9 +58,14 @@ impl Session<'_> {
     /// which leaves a gap.
     pub async fn copy_log(&self) -> Result<()> {
         let (mut parts, mut last_failed_at) = (vec![KeyRange::USER], None);
+        let mut files_max = OUTGROWN_FILES;
         loop {
-            match self.copy_parts(&parts).await {
+            match self.copy_parts(&parts, &mut files_max).await {
                 Ok(better) => parts = better,
+                Err(Interruption::Outgrown(better)) => {
+                    probe("backup: began a round again, with other parts");
+                    (parts, files_max) = (better, files_max.saturating_mul(2));
+                }
                 Err(Interruption::Gap) => return Ok(()),
                 Err(Interruption::Failed(failure)) => {
                     self.workers.on_failure(failure)?;
@@ -71,7 +81,11 @@ impl Session<'_> {
     }
 
     /// Copies round after round, until other parts would be better.
-    async fn copy_parts(&self, parts: &[KeyRange]) -> Result<Vec<KeyRange>, Interruption> {
+    async fn copy_parts(
+        &self,
+        parts: &[KeyRange],
+        files_max: &mut usize,
+    ) -> Result<Vec<KeyRange>, Interruption> {
         let mut after = self.manifest.borrow().logged_through.expect("the log has begun");
         let round_versions = self.round_versions();
         let placement = if parts.len() == 1 { Placement::OwnNode } else { Placement::AnyNode };
@@ -85,10 +99,29 @@ impl Session<'_> {
         }));
         let mut samples = VecDeque::new();
         loop {
-            let rounds = tasks.iter_mut().zip(parts);
-            let rounds =
-                try_join_all(rounds.map(|(task, range)| self.read_round(task, range, after)));
-            let (rounds, mut files, mut sample) = (rounds.await?, Vec::new(), Vec::new());
+            let begun = |_| RefCell::new(Round { through: after, ..Round::default() });
+            let (rounds, most_files) = (Vec::from_iter(parts.iter().map(begun)), Signal::new(0));
+            let read = tasks
+                .iter_mut()
+                .zip(parts)
+                .zip(&rounds)
+                .map(|((task, range), round)| self.read_round(task, range, round, &most_files));
+            let outgrown = async {
+                let is_provoked =
+                    *files_max == OUTGROWN_FILES && provoke("backup: took a part for outgrown");
+                let files_max = if is_provoked { 1 } else { *files_max };
+                most_files.wait_until(|files| *files >= files_max).await;
+                let sample =
+                    rounds.iter().flat_map(|it| self.foresee(&it.borrow(), after)).collect();
+                match self.better_parts(parts, &VecDeque::from([sample])).await {
+                    Some(better) => Err(Interruption::Outgrown(better)),
+                    None => pending().await,
+                }
+            };
+            race(try_join_all(read), outgrown).await?;
+            *files_max = OUTGROWN_FILES;
+            let rounds = Vec::from_iter(rounds.into_iter().map(RefCell::into_inner));
+            let (mut files, mut sample) = (Vec::new(), Vec::new());
             let through = rounds[0].through;
             for round in rounds {
                 assert_eq!(round.through, through, "parts must end a round at the same batch");
@@ -112,24 +145,32 @@ impl Session<'_> {
         (self.backup.tick() * TICKS_PER_ROUND).as_micros() as u64
     }
 
+    /// The sample that a `round` which began `after` a version would have at its end, at its rate so far.
+    fn foresee(&self, round: &Round, after: Version) -> Vec<(Key, u64)> {
+        let times = (self.round_versions() / round.through.since(after).max(1)).max(1);
+        round.sample.iter().map(|(key, bytes)| (key.clone(), bytes.saturating_mul(times))).collect()
+    }
+
     async fn read_round(
         &self,
         task: &mut Running<'_>,
         range: &KeyRange,
-        after: Version,
-    ) -> Result<Round, Interruption> {
+        round: &RefCell<Round>,
+        most_files: &Signal<usize>,
+    ) -> Result<(), Interruption> {
         let limit = STALL_WAITS * self.settings().replace_after;
         let ticks_max = limit.div_duration_f64(self.backup.tick()).ceil() as u64 + IDLE_TICKS;
-        let (mut round, mut fed_at) =
-            (Round { through: after, ..Round::default() }, self.ticks.get());
-        while !ends_round(after, round.through, self.round_versions()) {
+        let (after, mut fed_at) = (round.borrow().through, self.ticks.get());
+        while !ends_round(after, round.borrow().through, self.round_versions()) {
             match task.next().await.map_err(Interruption::Failed)? {
                 TaskReport::Logged { through, file, sample } => {
+                    let round = &mut *round.borrow_mut();
                     let after = std::mem::replace(&mut round.through, through);
                     if let Some(file) = file {
                         let bytes = file.content_bytes / sample.len().max(1) as u64;
                         round.sample.extend(sample.into_iter().map(|key| (key, bytes)));
                         round.files.push(LogFile { after, range: range.clone(), file });
+                        most_files.update(|most| *most = round.files.len().max(*most));
                     }
                 }
                 TaskReport::Trimmed => return Err(Interruption::Gap),
@@ -143,7 +184,7 @@ impl Session<'_> {
             }
             fed_at = self.ticks.get();
         }
-        Ok(round)
+        Ok(())
     }
 
     /// Other parts, if the traffic in the `samples` of the last rounds is worth the change.

@@ -30,6 +30,21 @@ fn the_log_gets_more_workers_under_load_and_gives_them_up_afterwards() {
     });
 }
 
+#[test]
+fn a_surge_gets_its_workers_before_one_has_copied_a_whole_round() {
+    let probes = stage_and_count_probes(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_on(0, 3600 * SECOND).await;
+        site.backed_up().await;
+        futures::future::join_all((0..6).map(|_| site.work_for(2 * SECOND))).await;
+        assert!(site.workers().await > 1);
+        let (rows, version) = (site.rows().await, site.backed_up().await);
+        site.restore(Moment::Version(version), true).await.unwrap();
+        assert_eq!(site.rows().await, rows);
+    });
+    assert!(probes.contains_key("backup: began a round again, with other parts"));
+}
+
 /// A frozen worker wakes after its task has gone to another node, so both work on it.
 #[test]
 fn workers_that_die_or_freeze_leave_no_gap_and_every_restore_is_exact() {
