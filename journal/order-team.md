@@ -51,3 +51,39 @@ The watermark travels with the payloads, which is a hop sooner than by the seque
 ## Limits
 
 A forced recovery that has lost the order team ends at what the other logs hold. `salvage` shows a dropped commit only if its decision had reached its team's disk.
+
+## At half size
+
+The question: with each machine loaded as at the peak, where does a save's time go now, which role fills first, and how long should rounds and streams be? The central nodes' packets follow the rounds and not the saves, so half the machines can answer that. One host cannot, since it has no network.
+
+The run had 130 VMs: 42 for the pipeline with 3 cores, 60 for storage with 2, 25 clients and 3 sinks. It had 2ceea792 in the `dist` profile, TLS, and 60 GB of data, three times storage's memory. The pipeline was 12 proxies, 6 resolvers, 4 teams and the order team.
+Half the peak is 125,000 saves a second. A temporary patch set the intervals between steps, and each step ran once. Every answer was right, and all audits passed. The limit is 14 ms, and **the skeleton took 33 to 37 ms** on the same VMs, with a p99 of 61 to 88.
+
+| offered | backup | intervals, ms | done | save p50; p99, ms | what held it |
+|---|---|---|---|---|---|
+| 87,500 | yes | default | all | 48; 418 | |
+| 112,500 | yes | default | 92,000 | 749; 6,762 | The backup fell 14 s behind, and its workers had the logs read their disks |
+| 125,000 | no | streams 6 | all | 91; 272 | |
+| 125,000 | no | streams 6, rounds 2 and never early | all | **79; 195** | |
+| 125,000 | no | six others, and the default among them | 51,000 to 71,000 | about 3,000 | The resolvers' ranges, below |
+
+In the best step a read version took 4.9 ms at a proxy, and a commit 27, of which the order team had 5.2. The sequencer carried 50 bytes a save in 28,000 packets a second, an order log 21,000 packets, and a proxy 25,000.
+Storage's machines were 23% idle, the clients' 29% and the proxies' 33%. A log wrote 111 MB/s for 98 that it received, with the padding of each write to a block.
+
+**The resolvers' ranges were cut anew every 2.5 s.** The controller forgets all loads at a change. It looked again as soon as the first resolver's was known, and compared that one's work with a total that lacked the others. Each cut went by one second's reports.
+After any stall those are mostly of a few clients, so the cut overloaded one resolver, which stalled every proxy's payloads. That fed itself, and hid what the other intervals would have shown. The controller now keeps a fading sample of the work by key, and cuts only if that is lopsided and another cut would be better.
+
+**The backup began each step with one worker,** which had to copy two seconds of commits before it could have more. That took over ten, by when the logs' cache of 1 GB had lost those batches, and each of thirty workers had them read again. A round is now begun again as soon as a part is outgrown, and the cache may take 4 GB of its share.
+
+**Rounds** at full size would have doubled under load, to 7 ms, and now grow to 5. With an order team, a turn no longer begins one early. **Streams** to 50 servers or more lengthen with the load, which took a log from 16,000 packets a second to 12,000.
+
+At 70%, with no backup, there were six faults in 75 s. No second had under 80,000 of the 87,500 saves, and the longest gap in commits was 116 ms.
+
+| fault | what followed | the worst second's p99, ms, against about 100 |
+|---|---|---|
+| A log killed | A recovery of 76 ms | 251 |
+| An order log killed | A recovery of 59 ms | 218 |
+| A proxy frozen for 5 s | Dismissed after a second | within the noise |
+| A resolver killed | Dismissed at once. The ranges were then cut twice, as above | 380 |
+| The sequencer killed | A recovery of 47 ms | 264 |
+| A storage node frozen for 5 s | | within the noise |

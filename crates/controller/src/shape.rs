@@ -220,7 +220,7 @@ pub fn load_percent(roster: &Roster, cluster_state: &ClusterState) -> u8 {
 pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duration {
     let servers = roster.up().filter(|member| member.report.storage.is_some()).count();
     let teams = cluster_state.generation.as_ref().map_or(1, |it| it.logs.batch_teams().len());
-    stream::interval(servers, teams, cores(roster.up()))
+    stream::interval(servers, teams, cores(roster.up()), load_percent(roster, cluster_state))
 }
 
 pub fn is_crowded(roster: &Roster) -> bool {

@@ -276,7 +276,10 @@ impl Sequencer {
             }
             let load_percent = self.host.directives.read(|directives| directives.load_percent);
             pacer.set_interval(self.round_interval(load_percent));
-            pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
+            // With an order team, each further round costs a message to every proxy from each of its logs.
+            let is_due =
+                if self.logs.has_order_team { Pending::is_full } else { Pending::is_urgent };
+            pacer.wait_unless(self.pending.wait_until(is_due)).await;
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };
             self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;

@@ -36,10 +36,13 @@ impl<R> Pending<R> {
 
     /// Whether the next round should not wait for more: an order says so, or a batch is full.
     pub fn is_urgent(&self) -> bool {
-        self.teams.iter().any(|team| {
-            team.iter().any(|request| request.order.is_urgent)
-                || team.iter().map(|it| it.order.bytes).sum::<usize>() >= self.batch_bytes
-        })
+        self.teams.iter().flatten().any(|request| request.order.is_urgent) || self.is_full()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let bytes =
+            |team: &VecDeque<Request<R>>| team.iter().map(|it| it.order.bytes).sum::<usize>();
+        self.teams.iter().any(|team| bytes(team) >= self.batch_bytes)
     }
 
     /// The orders of the team's next batch, in their order there. A log needs all their payloads, so the

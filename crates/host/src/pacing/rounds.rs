@@ -14,10 +14,11 @@ const INTERVAL_MIN: Duration = Duration::from_micros(500);
 const FOR_EACH_FURTHER_PROXY: Duration = Duration::from_micros(125);
 /// Each team costs the sequencer eight messages in every round, or the order team as many.
 const FOR_EACH_FURTHER_TEAM: Duration = Duration::from_micros(250);
-/// Between these loads, an interval grows by its own length and by [`GROWTH`].
+/// Between these loads, an interval grows by [`GROWTH`], and by a part of what it has for the cluster's size.
 const LOAD_PERCENT_LOW: u8 = 50;
 const LOAD_PERCENT_HIGH: u8 = 100;
-const GROWTH: Duration = Duration::from_micros(500);
+const GROWTH: Duration = Duration::from_millis(1);
+const SIZE_GROWTH_DIVISOR: u32 = 4;
 /// Disks, engines and sockets take about this much CPU with each second of an event loop's.
 const CPU_FOR_EACH_BUSY_SECOND: f32 = 1.3;
 
@@ -41,9 +42,13 @@ pub fn of_sequencer(teams: usize, load_percent: u8) -> Duration {
 }
 
 fn interval(for_size: Duration, load_percent: u8) -> Duration {
-    let (shortest, span) = (INTERVAL_MIN + for_size, LOAD_PERCENT_HIGH - LOAD_PERCENT_LOW);
-    let excess = load_percent.saturating_sub(LOAD_PERCENT_LOW).min(span);
-    shortest + (shortest + GROWTH) * excess.into() / span.into()
+    INTERVAL_MIN + for_size + under_load(GROWTH + for_size / SIZE_GROWTH_DIVISOR, load_percent)
+}
+
+/// From nothing, while there is CPU to spare, to `most`.
+pub(super) fn under_load(most: Duration, load_percent: u8) -> Duration {
+    let span = LOAD_PERCENT_HIGH - LOAD_PERCENT_LOW;
+    most * load_percent.saturating_sub(LOAD_PERCENT_LOW).min(span).into() / span.into()
 }
 
 /// Decides whether clients should have the logs confirm their read versions. That saves each a round

@@ -12,20 +12,27 @@ use std::{
 
 use ledgerline_protocol::{RangeList, Version};
 
+use super::rounds::under_load;
+
 /// Each of a team's four logs then sends at most 25,000 messages a second, a third of a core's worth.
 const FOR_EACH_SERVER: Duration = Duration::from_micros(10);
+/// At full load they send a sixth of that. With fewer servers than this, rounds are further apart anyway.
+const FOR_EACH_UNDER_LOAD: Duration = Duration::from_micros(50);
+const SERVERS_MANY: usize = 50;
 /// A message takes about a quarter of this at both of its ends, from cores that nodes may share.
 const CORE_TIME_FOR_EACH_MESSAGE: Duration = Duration::from_micros(200);
-/// Intervals are rounded down to a multiple of this, so a cluster of under 100 servers has none.
+/// Intervals are rounded down to a multiple of this, so a quiet cluster of under 100 servers has none.
 const STEP: Duration = Duration::from_millis(1);
 const INTERVAL_MAX: Duration = Duration::from_millis(100);
 
 /// For so many storage servers and teams of logs, with so many cores in all, if that is known.
-pub fn interval(servers: usize, teams: usize, cores: Option<u32>) -> Duration {
+pub fn interval(servers: usize, teams: usize, cores: Option<u32>, load_percent: u8) -> Duration {
     let of_all = CORE_TIME_FOR_EACH_MESSAGE * (servers * teams) as u32;
     let is_shared = |&cores: &u32| servers > 4 * cores as usize;
     let for_cores = cores.filter(is_shared).map(|cores| of_all / cores.max(1));
-    let least = (FOR_EACH_SERVER * servers as u32).max(for_cores.unwrap_or_default());
+    let for_load = (servers >= SERVERS_MANY).then(|| under_load(FOR_EACH_UNDER_LOAD, load_percent));
+    let least = ((FOR_EACH_SERVER + for_load.unwrap_or_default()) * servers as u32)
+        .max(for_cores.unwrap_or_default());
     INTERVAL_MAX.min(STEP * least.div_duration_f32(STEP) as u32)
 }
 
@@ -53,7 +60,7 @@ mod tests {
     #[test]
     fn a_logs_messages_do_not_grow_with_the_servers() {
         for servers in [300, 1000, 5000] {
-            let interval = interval(servers, 1, None);
+            let interval = interval(servers, 1, None, 0);
             let messages_in_a_second = |phase: u64| {
                 let next = |now: &u64| {
                     let watermark = Version(now / 700 * 700);
@@ -64,6 +71,6 @@ mod tests {
             let messages: usize = (0..servers as u64 / 4).map(messages_in_a_second).sum();
             assert!((24_000..27_000).contains(&messages), "{messages} with {servers} servers");
         }
-        assert_eq!(pause(interval(99, 4, Some(99)), Version(5), 7), Duration::ZERO);
+        assert_eq!(pause(interval(99, 4, Some(99), 0), Version(5), 7), Duration::ZERO);
     }
 }
