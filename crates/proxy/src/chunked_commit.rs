@@ -64,6 +64,11 @@ impl Proxy {
             let sent = self.host.runtime.now();
             let (mutations, is_last) =
                 transaction.send_ahead(settings.batch_bytes * percent / 100, due as usize);
+            // That saves a trip, and holds up others no longer than a chunk does.
+            if is_last && first.is_some() && mutations.packed().len() <= settings.batch_bytes / 2 {
+                transaction.take_back(&mutations);
+                return first;
+            }
             let outgoing = self.pack(&[], Some(StagedChunk::Chunk { first, mutations }));
             let (this, (sender, committed)) = (self.clone(), oneshot::channel());
             self.tasks.spawn(async move { _ = sender.send(this.send(outgoing, |_, _| ()).await) });

@@ -191,6 +191,11 @@ impl Transaction {
         (unsent.slice(..end), is_last)
     }
 
+    /// Leaves the `chunk` that [`Self::send_ahead`] gave last to the transaction's own payload.
+    pub fn take_back(&mut self, chunk: &Mutations) {
+        self.sent_bytes -= chunk.packed().len();
+    }
+
     /// Gives up the chunks that were sent, so that the payload will carry all the mutations.
     pub fn forget_chunks(&mut self) {
         self.sent_bytes = 0;
