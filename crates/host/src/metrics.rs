@@ -61,6 +61,8 @@ pub struct Stages {
     pub sequence: Histogram,
     /// At a proxy, from sending a payload to ordering it: the wait for verdicts, three logs and the proxy's round.
     pub resolve: Histogram,
+    /// The part of that until three logs have said that they hold it.
+    pub hold: Histogram,
     /// From a batch's decision to its third log's sync.
     pub append: Histogram,
     /// From then until all earlier batches are durable too.
@@ -146,12 +148,13 @@ impl Commits {
 }
 
 impl Stages {
-    pub fn by_name(&self) -> [(&'static str, &Histogram); 11] {
+    pub fn by_name(&self) -> [(&'static str, &Histogram); 12] {
         [
             ("read_version", &self.read_version),
             ("commit", &self.commit),
             ("sequence", &self.sequence),
             ("resolve", &self.resolve),
+            ("hold", &self.hold),
             ("append", &self.append),
             ("watermark", &self.watermark),
             ("log_sync", &self.log_sync),

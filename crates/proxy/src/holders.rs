@@ -112,6 +112,7 @@ impl Proxy {
         race(answered, race(late, self.failed.wait_until(|failed| *failed))).await;
         self.awaiting_holders.borrow_mut().remove(&sequence);
         if are_enough(holders.sure) {
+            self.host.metrics.stages.hold.record(runtime.now() - began);
             return Ok(());
         }
         probe("proxy: gave up on a payload that too few logs had");
