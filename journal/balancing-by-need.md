@@ -29,7 +29,10 @@ A move must still lower one sum over all servers, so balancing still ends. Two t
 A disk's target goes by what it holds and what it has to spare, with a small weight on the latter. Space comes back long after a shard has left, so a target in proportion to free space would feed on its own moves.
 
 One server that drifted past a tenth used to have all evened out: 16 real nodes under the steady main job moved 4% of the data for it. Now only servers that are off by a twentieth take part.
-With the same job, 500 MB at 4,000 saves a second, they moved 18% of the data while it was loaded, and nothing in the next 100 s.
+With the same job, 500 MB at 4,000 saves a second, they copied 84 MB during the load and 11 MB in the next ten minutes: 0.7% of all copies, or 2.2% of one.
+No server was short of time, and the old planner had made no storm at that size either. Only the planner's model has run such a load on busy servers.
+
+On real nodes, light reads that shift every 10 s now copy nothing, and like machines beside a large one end within 5% of each other.
 
 ## Copies give way
 
@@ -44,6 +47,9 @@ Five real nodes with 3 million rows of 100 bytes were joined by five more, under
 |---|---|---|---|
 | before | 14 to 19; 220 and 537 | 74 to 190; 688 and 839 | 5 s |
 | after | 13 to 20; 13 to 23, and once 61 | 86 to 328; 61 to 116, and once 312 | 24 s |
+
+A later run at 7,000 a second had a p99 of 16 to 45 ms before, and 26 to 32 while copying. With each old node on a core that other work shared, 6 million rows and 60% of the top rate, the worst second's p99 was 312 ms against a calm 297,
+but its p50 was 190 ms against 4. We could not tell that from the machine's noise, and it has not been run on a quiet one.
 
 ## What failed
 
