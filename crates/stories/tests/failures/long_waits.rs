@@ -19,22 +19,19 @@ fn watches_leave_a_server_that_reads_have_found_silent() {
         scenario.machines[..3].fill(vec![NodeClass::Storage]);
         scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
         stage(scenario, async move |cluster, story| {
-            let (database, mut watches) = (application(cluster), Vec::new());
+            let database = application(cluster);
             let read = async || {
                 database.run(async |tx: Transaction| tx.get("other").await).await.unwrap();
                 cluster.sleep(SECOND / 200).await;
             };
-            // Which server seems quickest keeps changing, so each gets some.
-            for _ in 0..300 {
-                let watch = async |tx: Transaction| Ok::<_, Error>(tx.watch("progress"));
-                watches.push(database.run(watch).await.unwrap());
-                read().await;
-            }
+            let watch = async |tx: Transaction| Ok::<_, Error>(tx.watch("progress"));
+            let mut fired = database.run(watch).await.unwrap();
+            // A watch is placed and moved only while it is awaited.
+            assert!(story.within(SECOND / 2, "fire", &mut fired).await.is_err());
             let fire = async {
-                cluster.sleep(SECOND * 3 / 2).await;
+                assert!(story.within(SECOND * 3 / 2, "fire", &mut fired).await.is_err());
                 story.commit().await;
-                let fired = futures::future::try_join_all(watches);
-                story.within(SECOND / 2, "fire the watches", fired).await.unwrap().unwrap();
+                story.within(SECOND / 2, "fire the watch", fired).await.unwrap().unwrap();
             };
             let reads = async {
                 loop {
@@ -54,7 +51,10 @@ fn a_client_does_not_wait_for_a_holder_of_the_map_that_hangs_once_the_others_are
         let mut scenario = Scenario::calm(8);
         scenario.machines[..3].fill(vec![NodeClass::Storage]);
         scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+        // So that every read of the map needs the disk, once its rows have left the window.
+        (scenario.settings.cache_bytes_max, scenario.hardware.cold_chance) = (0, 1.0);
         stage(scenario, async move |cluster, story| {
+            cluster.sleep(10 * SECOND).await;
             let mut others = cluster.machines()[..3].to_vec();
             let hung = others.remove(hung);
             others.iter().for_each(|it| it.processes()[0].pause());
