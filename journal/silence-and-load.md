@@ -41,6 +41,18 @@ It is used alone where the controller is judged, since an election moves no role
 ## Figures
 
 In the simulator, with machines 1 ms apart and four clients that read and write, the stories in `failures/gaps.rs` hold the gap to 500 ms: for all pairs of five machines, and for six pairs of roles among seventy.
+With neither beats nor the early roll call, five of those pairs took 514 to 624 ms.
+
+On real processes with TLS, 120 nodes shared two cores of a host whose load was near 90. Each build ran once, beside the other.
+
+| | before | now |
+|---|---|---|
+| to form, and the recoveries by 20 s later | 28 s, 7 | 10 s, 3 |
+| to recover from a frozen controller and sequencer, and the recoveries that took | 2.1 s, 3 | 1.2 s, 1 |
+
+Two of those three recoveries were still for broken links. The run does not tell the cheaper keys' part from the rest.
+
+**A sequencer that runs a tenth of the time** goes within 1.5 s in the simulator. On that host the slowest commit beside one took 7.8 s before the short sleeps and 11 s with them, in a run where two other nodes were starved too. So no gain is shown on real processes.
 
 | without tests or blank lines | before | now |
 |---|---|---|
