@@ -88,6 +88,8 @@ fn a_resolver_of_a_past_map_that_is_cut_off_from_the_sequencer_is_given_up() {
         while generation().resolvers == before.resolvers {
             let transaction = database.begin();
             transaction.get([0]).await.unwrap();
+            // One that has read at the old map's last version would not need that map.
+            story.commit().await;
             old = old
                 .take()
                 .filter(|_| generation().resolvers != before.resolvers)
