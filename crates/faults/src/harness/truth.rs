@@ -179,7 +179,7 @@ mod tests {
     fn is_false(stopped: &[usize], healthy: bool, vital_zones: Value) -> bool {
         let status = json!({
             "available": true, "healthy": healthy, "failures_survivable": 0, "nodes": [],
-            "vital_zones": vital_zones,
+            "vital_zones": vital_zones, "generation": 1,
         });
         let outage = Outage { stopped: stopped.into(), isolated: Vec::new() };
         outage.false_claim(&serde_json::from_value(status).unwrap(), 5, 3).is_some()
