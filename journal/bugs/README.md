@@ -6,6 +6,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | bug | what happened | now |
 |---|---|---|
 | [bare-store-is-not-refused](bare-store-is-not-refused.md) | A folder with only a store that cannot be opened was not refused | fixed |
+| [beats-excuse-endless-turns](beats-excuse-endless-turns.md) | A sequencer whose event loop ran only for moments could keep its role | fixed |
 | [blank-founder-outruns-its-volume](blank-founder-outruns-its-volume.md) | In a young cluster, a founder without its volume rebuilt the only current copy where the mount then hid it | fixed |
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead. Under a CPU quota it still can | partly fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
@@ -22,6 +23,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [restart-hides-unread-parts](restart-hides-unread-parts.md) | A recovery that waited for bad blocks lost unfiled commits if the logs restarted quickly | fixed |
+| [silent-spare-doubles-gap](silent-spare-doubles-gap.md) | In a large cluster, losing the sequencer with the next spare pauses commits for 600 ms | open |
 | [assume-gone-splits-cluster](assume-gone-splits-cluster.md) | `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four | a limit |
 | [bad-rows-rebuild-for-ever](bad-rows-rebuild-for-ever.md) | Rows that are bad on every replica leave their nodes `REBUILDING` for ever | open |
 | [client-pem-bypasses-tenants](client-pem-bypasses-tenants.md) | `client.pem` reads and writes all tenants' keys, unless every node has `--tenants-only` | a limit |

@@ -6,15 +6,16 @@
 //! |---|---|
 //! | Commits wait for it, or those in its range do | 1 |
 //! | It is one of several proxies, and can be dismissed | 1.5 |
-//! | Any other, or one whose [beats](ledgerline_host::health::beats) say that it is busy | 4 |
+//! | Any other, or one whose [beats](ledgerline_host::health::beats) say that it is busy, unless commits come only in fits | 4 |
 //!
 //! The controller may be the one that is late. So the timeout is at least its own lateness, and an early
 //! verdict waits while most role holders are late too, or while others see commits that need the node.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_host::health::timing::{
-    BEATS_PER_TIMEOUT, INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL,
+use ledgerline_host::health::{
+    timing::{BEATS_PER_TIMEOUT, INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
+    verdicts::FAILURE_TIMEOUT_MAX,
 };
 use ledgerline_protocol::{Address, ClusterState, Process, limits::COPIES};
 use ledgerline_runtime::{probe, race};
@@ -46,7 +47,7 @@ impl Controller {
             let timeout = host.settings.failure_timeout;
             loop {
                 let now = host.runtime.now();
-                if host.vital_signs.is_busy(address, timeout, now) {
+                if host.vital_signs.is_busy(address, timeout, now) && !self.commits_in_fits() {
                     probe("controller: waited for a node whose event loop was busy");
                 } else {
                     self.silent.borrow_mut().insert(address.clone());
@@ -64,6 +65,17 @@ impl Controller {
 
     fn patience(&self, count: f32) -> Duration {
         self.host.settings.timeouts(count, self.failure_timeout().max(self.host.lateness.get()))
+    }
+
+    /// Beats excuse one long turn, but not one after another: a transaction needs many turns.
+    fn commits_in_fits(&self) -> bool {
+        let (limit, now) = (self.patience(TIMEOUTS_NONCRITICAL), self.host.runtime.now());
+        // A new controller or generation has had no time to show a flow, and an idle one may have none.
+        now - self.last_recovery.get() > FAILURE_TIMEOUT_MAX
+            && self.roster.read(|roster| {
+                roster.steadiness.is_stuck(now)
+                    && roster.last_commit.is_some_and(|at| now - at < limit)
+            })
     }
 
     /// Waits for a `limit` that may shrink meanwhile.

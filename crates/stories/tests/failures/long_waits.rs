@@ -108,3 +108,27 @@ fn a_resolver_of_a_past_map_that_is_cut_off_from_the_sequencer_is_given_up() {
         assert_eq!(generation().id(), before.id(), "there was a recovery");
     });
 }
+
+/// Its beats go on, and no turn is long enough to count as a hang. With two machines that have stalled before it,
+/// its stalls pass for those of the whole cluster.
+#[test]
+fn a_sequencer_whose_event_loop_runs_only_for_moments_is_replaced_after_others_have_stalled() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let sequencer = || view(story).cluster_state.generation.clone().unwrap().sequencer.address;
+        let spared = [sequencer(), view(story).controller.clone().unwrap()];
+        let others = cluster.machines().into_iter();
+        for other in others.filter(|it| !spared.contains(&it.nodes[0].address)).take(2) {
+            for _ in 0..2 {
+                Misbehaviour::Pause.during(cluster, &other, cluster.sleep(SECOND / 2)).await;
+                cluster.sleep(SECOND).await;
+            }
+        }
+        cluster.sleep(6 * SECOND).await;
+        let slow = sequencer();
+        for _ in 0..10 {
+            machine_at(cluster, &slow).processes()[0].stall_event_loop(SECOND * 8 / 10);
+            cluster.sleep(SECOND * 83 / 100).await;
+        }
+        assert_ne!(sequencer(), slow);
+    });
+}
