@@ -113,10 +113,15 @@ impl Session<'_> {
                 most_files.wait_until(|files| *files >= files_max).await;
                 let sample =
                     rounds.iter().flat_map(|it| self.foresee(&it.borrow(), after)).collect();
-                match self.better_parts(parts, &VecDeque::from([sample])).await {
-                    Some(better) => Err(Interruption::Outgrown(better)),
-                    None => pending().await,
+                let Some(better) = self.better_parts(parts, &VecDeque::from([sample])).await else {
+                    return pending().await;
+                };
+                // With no other part to match, a round may end with any file.
+                if let [only] = &rounds[..] {
+                    let Round { through, files, .. } = only.take();
+                    self.manifest.borrow_mut().add_log(after, through, files);
                 }
+                Err(Interruption::Outgrown(better))
             };
             race(try_join_all(read), outgrown).await?;
             *files_max = OUTGROWN_FILES;
