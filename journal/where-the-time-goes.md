@@ -58,3 +58,7 @@ One resolver's host withheld half of its cores, while 26 pipeline nodes were spa
 - **The distributor copied 285 GB,** four fifths of all copies, after the load had ended. No storage node had failed or joined.
 - **One storage node was saturated in most later steps,** with 30,000 to 48,000 reads a second, although most of its data had been moved away. [It was probably the notices of restores](fewer-messages.md#the-storage-node-that-was-saturated).
 - **The backup could restore nothing** after ten minutes, since its first snapshot is paced for hours. `backup stop` waited for it, for over ten minutes.
+
+## With the order team
+
+The question: does the peak hold at full size now, with a backup, and if not, what fills first? [Half the size](order-team.md#at-half-size) cannot say what twice the proxies cost the order team, or twice the subscribers a log.
