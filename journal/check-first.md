@@ -1,7 +1,7 @@
 # Check first, and leave the races to the order
 
 **As it stands:** proxies send conflict ranges straight to the resolvers, which check them on arrival. Logs tell the proxy that they hold a payload. The sequencer gets a few bytes for each payload, and no round waits for a resolver.
-Where two unordered transactions clash, the resolver names the race and the sequencer settles it. The logs still sync after the order, and the sequencer still appends to every team.
+Where two unordered transactions clash, the resolver names the race and the sequencer settles it. [The order team](order-team.md) has since taken the rest off the sequencer, which the last section below only plans.
 
 ## The problem
 

@@ -1,90 +1,81 @@
 # Status
 
-**As it stands:** conflict ranges no longer pass through the sequencer, roles keep their places, and the index writes only what changed. **None of that has run at full size, so the peak is still 150,000 saves a second as far as we know.**
+**As it stands:** the pipeline has its order team, and writes each payload once. **The peak is not held:** at full size, on noisy hosts, 144,000 saves a second were held and 161,000 done. Half the machines held half the peak for 10 s, with no backup.
 [The known issues](../docs/known-issues.md) list what is open, and [the last release's status](status-at-eca5f8b1.md) has its gaps in the evidence, most of which remain.
 
 ## Worst first
 
-**One fresh seed of 8,500 fails, and its cause is not found. It looks like a loss.** With `ledgerline-sim --seed 7307509` at fca51603, the cluster does not heal: it waits for a copy of 28 shards, whose three owners run with stores that lack them.
-In the trace, all three owners run without their volumes for 47 s, by the mistake `BlankStores`. When the volumes return, the logs no longer reach back to them, although the trim point should have stayed.
-We do not know why, or whether the bug is new. It has no bug file yet. At that rate, a run of CI has about a third's chance of meeting it, though one failure says little of the rate.
+1. **No gain in rate is shown at full size.** [The table](where-the-time-goes.md#with-the-order-team) has the causes: a log's thread fills with its subscribers, and admission then holds everybody back. The skeleton too missed the peak on those hosts. At half size a save took 79 ms at best, against the skeleton's 35.
+2. **The one admission rule did not land.** It is [a patch](patches/one-admission-rule.patch), with its own journal entry inside. It gets 78 to 81% of the top rate with timeouts, starves batch work, has more code than today, and fails three of its own tests. So overload collapses as before. It also fixes two faults that remain: the C library keeps its timeouts from the client, and relayed requests lose their tenant.
+3. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. A standby that is detached while out of reach keeps its old rights. After a forced recovery, a returning node that has only unfiled parts erases them. `history choose` lacks the check that `force-recover` has gained. held-logs-not-copied, moved-coordinator-is-needed and a read-only restore beside an expiry are not fixed.
+4. **Five fault tests are weaker,** in bold below.
+5. **The failure detector is not yet one rule,** and has as much code as before. `slow_sequencer` and the crowd of handshakes still fail, on a loaded host. At full size it blamed three machines during the load. Losing the sequencer with the next spare can take 600 ms.
+6. **Ten older mutants have never been seen caught,** and CI fails if it draws one that survives. The journal of [the unlanded work](patches/unlanded-work-journal.patch) lists them.
+7. Five saturated nodes did 12% less than eca5f8b1 at 18a36365. That has not been worked on, or measured again.
 
-1. **An old loss was found, and is only partly fixed:** [revived-run-erases-successors](bugs/revived-run-erases-successors.md). Nodes that booted beside a revived run erased their stores and snapshots. Booting nodes are now safe. Requests to proxies still name no run, so a running node could be misled.
-2. **No gain of the new pipeline in rate or latency is proven.** A wide one on one host is level with the old, for 4% more CPU. On 30 VMs the sequencer's bytes no longer follow the load, but it handles over 20,000 packets a second at any rate, and a save took 35 to 50 ms against a limit of 13. A frozen proxy there led to a recovery, which is not traced. See [check-first](check-first.md#on-separate-machines).
-3. **Five nodes past saturation do about 12% less than eca5f8b1:** 25,400 saves a second of 30,000 offered, against 29,000. The other five cases are within 5%, or better.
-4. **Losses and leaks that are still open:** no-tls-trusts-everyone, unheard-detach-undoes-revocation, upgrade-adopts-foreign-store, held-logs-not-copied and moved-coordinator-is-needed. A crash still loses deleted log files, and a restore beside an expiry only asks first.
-5. **`faults/short_run` can fail by chance,** in about 3% of runs by estimate: [margin-leaves-snapshots-out](bugs/margin-leaves-snapshots-out.md). The bug is in eca5f8b1 too.
-6. **Three fault tests are still weaker** than they were. They are in bold below.
+Three losses were found and fixed: a blank founder that replayed the logs onto an unmounted volume (seed 7307509), a forced recovery that left shards stuck for good, and [unfiled commits behind bad blocks](order-team-review.md), which the order team had brought.
 
 ## By subject
 
 | subject | done | not done |
 |---|---|---|
-| Room for the redesign | A crate for each role, and RocksDB in a leaf, in two commits. Protocol 13 alone. Folders, backups and exports of eca5f8b1 are in the suite, and old peers are refused. `salvage load` finds the last copy | 20,000 fresh seeds on one commit. See below for CI's time |
-| The pipeline | Logs answer proxies. Checks on arrival, with races in place of the plan's waits. Roles stay, and proxies and resolvers are dismissed without a recovery. Divided probes. [The first table](where-the-time-goes.md), and `scripts/machines`, which has now run on VMs | The order team, and syncing a payload before its order. Any run at full size. Thousands of light clients |
-| Its checks | [An independent attack](check-first-review.md) found no wrong answer, and three stalls, which are fixed. The model passed 117 million states, and catches 21 flaws. 27 new mutants | Turns and the standby are modelled only as refusals and leaps. The full model check was not repeated on the last code. Candidates count against no share of memory. Nobody watches a resolver that has only a past map's keys |
-| Overload | Roles are there before the load, from 20 pipeline nodes. TLS reads ahead, with no measured gain in CPU. Containers' limits, the stall clock, and io_uring in `status` | The one admission rule, and the one failure detector |
-| Storage | With [a terabyte's proportions](terabyte.md), the index writes 1.8 to 2.3 kB for each save and copy, where it wrote up to 60. A write no longer puts the whole manifest on disk. A sync has one scan fewer | A save costs 1.34 to 1.46 times the CPU of 32 GB with the index in memory, but **about twice with it paged out**. Overwrites under long prefixes were 4 to 10% slower. The collector's laps, the 50 GB run, the shard map, fewer messages |
-| Uneven load | | Not begun |
-| Layers | Unique indexes, pages, totals, expiry, online builds, jobs, blobs, feeds of records, and tuples in the shell | Packages and numbered releases, the wheel, slow transactions, Kubernetes. Tombstones are never purged. Two methods were added to the `Transaction` trait, as the changelog says |
-| Losses | A cold start on a blank coordinator waits for `confirm-start`. A blank witness confirms nobody. The three regressions of log files, `exclude`, the dead import and the empty restore | Items 1 and 4. The eased tests of the last release are not restored, and CI's harness still has no backup or TLS |
+| Room for the redesign | As before | 20,000 fresh seeds on one commit, and a checked demo. The suite has grown, and its time on idle cores is in doubt |
+| The pipeline | [The order team](order-team.md), with a model, 14 mutants and [an independent attack](order-team-review.md). At 70% of half the peak, six faults each kept nine tenths of the rate, and the longest gap was 116 ms. Resolvers' ranges follow several seconds' work, and a backup gets its workers at once | The peak, its latency, and twice the peak. The sequencer has 57 bytes a save, for 40. Faults and power cuts at full size. Thousands of light clients |
+| Overload | [Nodes are judged by silence](silence-and-load.md), on connections that load does not fill, with [an independent attack](detector-review.md). Watches leave a silent server. Keys are P-256 | Items 2 and 5 |
+| Storage | [Fewer messages](fewer-messages.md): scans prefetch, which a C program must ask for, and a sync's median fell from 4.0 to 2.8 ms. The shard map of 40 TB takes a client about 20 MB (counted). Manifests encode only what changed | A save costs the servers 479 µs and the client 451, for 350 and 260. Its p99 at 15,000 a second was 17.8 ms against 13.7, within the runs' spread. The collector frees only its own files early. The run of 50 GB, and `real-conditions` |
+| Uneven load | Shards move only for a need. None moved in any step at full size, and 2.2% of one copy in ten minutes on 16 nodes | Bounded adds, contention, read-hot keys. Growth under load still has a bad second |
+| Layers | Release numbers, the wheel, the client package, the application guide, purges, and slow transactions by tag | Kubernetes. Quillbox's cost was not compared across these |
+| Losses | Requests to proxies name their run. The margin counts snapshots. Without TLS a node admits only its own user. Revocations wait for a detached site. CI's harness has TLS and a backup | Item 3. Most eased tests of the last release |
 
 ## What the code has passed
 
-| `.ci/run` in a fresh clone | took | outcome |
-|---|---|---|
-| 18a36365, beside other work | 27 minutes | Every test passed. We stopped its mutant, whose search was slow, and saw the model catch it by hand |
-| 6f509702, on 32 idle cores | 18 minutes 15 s | Every test passed. Its mutant did not compile, as at eca5f8b1, and so ended early. It is mended, and others may be broken likewise |
-| fca51603, likewise | **18 minutes 41 s** | Everything passed, with a mutant that an early seed catches. Only the journal has changed since |
-
 | sweep | commit | failed |
 |---|---|---|
-| 2,000 fresh seeds | 25f6ea34 | none |
-| 600 of `--contended`, and 300 again | before and at 58224fc5 | none |
+| 1,700 `--ordered` seeds, and 400 more | at or about 2ceea792 | none |
+| 7,800 fresh seeds and 520 `--contended` | five commits, from d700ec7c to 096c4aa2 | none |
 | 3,200 fresh seeds in each run of CI | | none |
-| 8,500 fresh seeds | fca51603 | **one:** 7307509, as above |
 
-Many new mutants have only been seen to apply: those of salvage, of the witness, of revived runs and of the layers, the nine that were ported to the new pipeline, and `races-every-check-whole`. **A drawn mutant that survives now fails CI,** so they should be run.
-The three new tests of log folders were never seen to fail, although their bugs' files say so. The `stop-and-restart` scenario has not been run.
+`.ci/run` passed in a fresh clone of 6421e480, in 20 minutes 27 s, with another build beside its first three minutes. Only the journal has changed since.
+A run of 80052ccb had failed four tests. Two had stale inputs. One met files that an abandoned round of the backup had left, and a single worker's are now kept.
+The fourth, of uploads beside small commits, was at 0.695 of a bound of 0.7 on one seed in 14. A commit's last chunk now goes with its delivery, which saves a trip. We have not swept that story's seeds since.
 
 ## Changes to fault tests
 
-A second reader read all of these, and ran none. † marks a change that was not in a commit of its own. The three restorations and the story of restarts with whole disks came after that reading.
+A second reader read the changes after 05a162ac, up to 99c93a7e, and ran none. † marks a change that was not in a commit of its own.
 
 | commit | change | verdict |
 |---|---|---|
-| def6faff † | The engine's crash test of deltas demands over 300 writes that flush a delta, in place of 400, and its message does not say so. | Was weaker. fa525963 has restored 400, with more seeds |
-| b75a7664 † | The mutant `dismissed-proxy-awaited` is deleted because no story catches it, while its rule stays in the client. | **Weaker.** Nothing demands that a client stop waiting for a dismissed proxy. Restore it, with a story whose client still reaches a proxy that the cluster cannot |
-| a4031fa3 | The simulator and both harnesses run `confirm-start` when the status asks and three machines have stopped, within the same time limits. | **Weaker:** they help even if every disk is whole. One new story demands that such restarts need no word. They should help only after a disk was emptied or damaged |
-| 4ef66997 † | The reader beside a frozen proxy meets 1,000 candidates 150 ms old, in place of 64 that are 25 ms old. | Was weaker in part. 457fc372 plays both cases |
-| 0a82c24e † | One model of the pipeline replaces those of fences and of moving ranges. | **Weaker in part:** no model has the look that follows a fence. 6c7db7ec has restored the two moves of ranges |
-| a4031fa3, 29c659cb | Two known failures must now pass: retired coordinators do not serve, and a blank witness confirms no replaced primary. | Stricter |
-| 68e43e97 | A moved file's second link need not keep its old bytes, but its old name must be able to return and be removed without harm. | Removed with its mechanism, the copy before reuse. The rest is as strict |
-| d7600049 | A large cluster must have its roles before a sudden load, keep them, and commit within half a second, on the same machines and load. | Stricter. Growth in a surge is removed with its mechanism |
-| 89e7e45b | Two queries beside an older release's record must give exact answers in place of failing, and a story of mixed releases is added. | Stricter. On real processes the mixed story replaces the plain one, so a builder there may end with `IndexNotBuilt` |
-| 9eafea1a | A second save or a load after a save must succeed with the right record and entries, in place of failing. | As strict |
-| 25f6ea34 | The story of two largest commits delays the logs' word at the proxies, which now receive it, with the same sizes and assertions. | As strict |
-| c56eecfe, 0f3be635, da9ef23d † | The tests and five mutants of nodes, clients and layers of protocol 11 are deleted. | Removed with their mechanism |
-| 3614738b | A stop and restart from the last release under load replaces the rolling upgrade from it, and the rolling upgrade to the next release stays. | Only adds |
-| 736d1930 †, 3a1de68c † | Unit tests of the sequencer's wait for logs, of stamped keys and of surges are deleted or rewritten. | Removed with their mechanism. Their mutants stay |
-| 167f4636 | Three stories forge an earlier release's rows in their new place. | As strict |
-| 9c728f56 | A story of leaps is renamed. | As strict |
-| a0c753c6 | The engine's twin checks 108 bytes of metadata in place of 8. | Stricter |
-| cc64f719 † | Quillbox's audit must notice a lost row "since", and a save has fewer mutations. | Stricter |
-| 1533b076, 34901819 | The same seeds are played on more cores, and fresh seeds stay at 100 for each core. | As strict |
-| c75b404b †, f3309743 †, 6bef6810 † | Stories and the engine's tests move to other crates with the same bodies, limits and seeds. | As strict |
-| 5dd9986d †, 9db8facc †, 63ba2fa0 †, 7ccfb0c9 † | The new runner runs every test binary of the workspace and the doctests, and a job that never starts fails the run. | As strict in tests and limits. Real-process tests now have cores of their own, so they meet less stray load |
-| 5dd9986d †, dcfbd340 † | A mutant that runs out of time fails in place of being skipped, and mutants also meet contended seeds. | Stricter |
-| adb8203b †, def6faff †, 8f9e7eec † | The tests of deltas and of layouts follow the new flushes, merges and metadata, with the same checks of rows. | As strict, but for the first row |
-| cc91dfa1 †, 759db880 † | Two cases of the new model are reshaped, and the versionstamp's has a third payload and a second check in place of one fault. | As strict for the flaws that they must catch |
-| 35d9c65c †, 9ba0ad04 †, dc4160fd †, 2017af21 †, and mutants brought up to date † | The simulator keeps its memory, names a hung seed, and follows changed types and code. | As strict |
-| 53d09370, 10db4866, 91c85f33, 36f3fe74, 06903d77 | A sparse load, the last release's folders, contended seeds, stalls on real processes and a story of another boot are added. | Only adds |
-| 3603b530, 21183e1a, 36e163e5, 17cac287, 39e4d337, 3db35d4a, 93e365a0, e0fb036f, 87edd436, a7da129c, 8a8ddde9, c8a99639, 0953ab94, f71eb8cf, 2740a5b8, ba5e6eee, b89401cd, 6aa1841e, 58224fc5 and others, all † | New stories, tests and mutants come with their features and fixes. | Only adds |
+| 90b48a47 | In a crowd of 100 on one core, only the controller's event loop stalls for 600 ms of every 650, in place of its whole process. Its beats now go on. | **Weaker.** Nothing demands that a crowd keep a controller whose whole process waits for a core. d57cb348 then removed the core wait that met this, while promise S7 still cites the story. Play the pause again beside the stall, as a known failure until it passes, and narrow S7 meanwhile |
+| 2d638c0f † | The full check of the order team's model leaves restarts and two bad disks out of two cases, which were never seen to end. | **Weaker** in the full check only. Neither a payload ordered in parts, nor both teams going their own ways, meets a restart or a bad disk. Restore both in a size that ends, or on random histories |
+| be913954 | The mutants `run-revived-assigns` and `run-revived-ends-snapshots` also remove the proxy's new check of the run. | **Weaker in part.** Storage's two waits for its own controller stay in the code, but either could go unnoticed. Restore the single mutants, with a test in which the proxy's check does not help, or remove the waits |
+| 2253598f † | `failures_survivable` now counts snapshots, and the harness on real processes still goes by it. Only the simulator kept the old number. | **Weaker in part,** with `--snapshots`, which the suite's short run uses. The next fault waits until no snapshot lacks a copy, and from six machines `take-status-at-its-word` may destroy fewer. Have the harness go by the margin without snapshots. The one story that changed is stricter |
+| dc37d837 † | The planner's unit test of a hot range makes every server 90% busy, and bounds reads only from above. | **Weaker, by design,** and its message does not say so. No server need get 80% of the mean reads, and servers with time to spare need not share them. `assert_even` on the reads would restore the first. The two tests that moved with it keep their assertions |
+| d57fffa5 | The simulator and both harnesses confirm a start only after a disk has lost something. | Stricter, and restores a4031fa3. In the simulator a disk that was once damaged stays an excuse for the whole run, if status names it |
+| 5d091548, d19cd20e | A client must stop waiting for a dismissed proxy, whose mutant is back, and a model has the look that follows a fence. | Only adds. They restore b75a7664 and 0a82c24e |
+| 592a4334 | A forced recovery that was refused no longer counts as a mistake that was made. | Stricter |
+| b99f2e67 | One watch that is awaited replaces 300 that were never placed, and the lone holder of the map must read its disk. | Stricter, with the same time limits |
+| b57d1612 †, b78363b6 † | The planner must let no copy wait in an empty cluster, and must copy nothing, in place of under 1 MB, for a load that keeps jumping. | Stricter |
+| d700ec7c | The sequencer is paused for a third of a second, so that the two largest commits reach it together. | As strict, with the same sizes and assertions. Its failure timeout is five seconds, so the pause excuses nothing |
+| 1ef61685 | The story of payloads that are written once counts all of a log's segments, in place of the last. | As strict in load and bounds, and a second write can no longer hide in an earlier segment |
+| 8f0679e0 | A commit follows the old transaction's read, so that it needs the past map. | As strict. It must still be refused within 100 ms, with no recovery |
+| 23761d27 | The simulator goes by the margin without snapshots. | As strict: that is the number it had. So no seed takes the new one at its word, and one assertion of a story checks it |
+| 2ceea792 | Two in three drawn scenarios have an order team if they have the nodes. Ordered seeds are added, and seven mutants follow moved code. | As strict in checks and counts of seeds. Fixed seeds of drawn scenarios get other schedules, but the scenarios of seeds kept for past bugs are as before |
+| 1e56d2ff | A quarter of the harness's seeds that name no shape have 20 machines and an order team, and two faults are added. | As strict for other shapes. With an order team, the log that lags may hold a role that commits need. No run of the harness in the suite has that shape |
+| 0c653f70 | All of the snooper's scans and half of the early readers' transactions prefetch, and the model judges those rows. | Only adds |
+| d57cb348 † | Two unit tests of the core wait are deleted. No older story changes. | Removed with their mechanism, but see the first row |
+| 190383db †, 07efc141 †, 2c66295e †, 81f2fdcd †, 89a588aa | Stories, models, the simulator and tests of costly requests follow new fields and types. Two mutants follow moved code. | As strict |
+| e479199e † | The audit of a record store counts purged revisions, and skips the row "since" once all records are purged. | As strict for a store that was never purged |
+| deada249 †, 9bad2fd6 † | The test of an unwritable folder shares its way to act as another user, and that of mirrored signatures follows the new curve. | As strict |
+| 1b6ccb46, acc45d16 | A mutant is made to compile, and the harness accepts a relative folder. | As strict |
+| dad23521, bd9a2c48, a573a436, 3035227b, 8bebd583, 5dc046eb, 2c2dd3c8 | A run with TLS and a backup, purges beside killed nodes, a story of an absent last log, the order team's model and mutants are added. | Only adds |
+| cdca10d9, 2c66295e, 61820038, dd0b29cf, deada249, dc37d837, 81f2fdcd, e479199e, 07efc141, d4a7a16f, e9d005c3, d57cb348, c0102900, 99c93a7e and others, all † | New stories, tests and mutants come with their features and fixes. | Only adds |
+
+After that reading, a unit test of the harness gained a field in its input, and the next release's patch followed a comment. [The earlier changes](earlier-fault-test-changes.md) have a table of their own.
 
 ## Next
 
-1. Trace seed 7307509. Then let rounds follow the network's load, and run at full size beside the skeleton.
-2. Build the order team, with [one write of each payload](check-first.md#what-comes-next).
-3. Have requests to proxies name their run, and count snapshots in `failures_survivable`.
-4. The failure detector and the admission rule.
-5. Run every mutant, sweep 20,000 seeds, and restore the three weaker tests.
+1. Make a log's work for each save independent of its subscribers, and take the payloads' syncs out from behind it. A backup's workers could each read whole batches of their own.
+2. Finish the admission rule, and try it at half size with a backup.
+3. Keep stragglers from recutting the resolvers' ranges. File a team's decisions in one message.
+4. The peak at full size. Start the clients in a command of their own, so that no time limit ends them.
+5. Restore the five weaker tests, run the ten mutants, and sweep 20,000 seeds.

@@ -1,8 +1,7 @@
 # Where the time goes at full size
 
-**As it stands:** eca5f8b1 holds 150,000 saves a second of the peak's 250,000, at 111 ms a save against a limit of 13. Its machines mostly wait for each other, above all for the sequencer's network and the slowest resolver.
-So the roles must coordinate differently, and tuning will not do. [A skeleton](pipeline-experiments/README.md) shows which pattern does better.
-[`scripts/machines`](../docs/benchmarks.md#on-separate-machines) makes these tables.
+**As it stands:** the peak of 250,000 saves a second is not held. eca5f8b1 held 150,000, and its machines mostly waited for the sequencer's network and the slowest resolver.
+[With the order team](#with-the-order-team), on much noisier hosts, 144,000 were held and at most 161,000 done. The machines still have a third of their time to spare, and admission holds the load back for the logs' threads.
 
 ## eca5f8b1
 
@@ -62,3 +61,53 @@ One resolver's host withheld half of its cores, while 26 pipeline nodes were spa
 ## With the order team
 
 The question: does the peak hold at full size now, with a backup, and if not, what fills first? [Half the size](order-team.md#at-half-size) cannot say what twice the proxies cost the order team, or twice the subscribers a log.
+
+The run had 256 VMs, as above, and 8f0679e0 in the `dist` profile, with default settings, TLS, a backup and 120 GB of data. A temporary patch could set the intervals, and did so only in the rows that say so. The pipeline was 24 proxies, 12 resolvers, 8 teams and the order team.
+Our own time limit killed two of the 50 clients while they loaded, so each step offered 96% of its aim. The other 48 found every answer right, and passed their audits. Each step ran once, and eca5f8b1 did not run beside it.
+
+**These hosts were far noisier than any before.** They withheld 9 to 21% of the cores, and up to 62% of single machines. The skeleton did only 235,000 to 244,000 of the peak on them, at **117 to 177 ms** with a p99 of 250 to 855. At half size, an hour earlier, it took 35 ms. So this run cannot be compared with the one above, and **shows no gain in rate.**
+
+| offered | seconds | intervals, ms | done | save p50; p99, ms | attempts |
+|---|---|---|---|---|---|
+| 168,000, just after the load | 15 | | 61,000 | 7,688; 12,648 | 3.6 |
+| 240,000 | 30 | | **161,000** | 4,968; 11,370 | 1.6 |
+| **144,000** | 14 | | 142,000 | **105; 261** | 1.0 |
+| 182,000 | 14 | | 147,000 | 681; 5,927 | 1.8 |
+| 182,000 | 14 | streams 16 | 149,000 | 1,196; 4,985 | 1.8 |
+| 240,000 | 14 | streams 16 | 145,000 | 2,410; 8,065 | 2.1 |
+| 240,000 | 14 | streams 24, rounds 3.4, proofs 8 | 143,000 | 2,128; 9,331 | 2.2 |
+
+At 144,000, the limit is 17 ms: 5.5 round trips at an idle ping of 2.7 ms, and a sync.
+
+| a save, ms | half of the clients | 90% | the last | the slowest 1% of the median client |
+|---|---|---|---|---|
+| read version | 22 | 35 | 78 | 104 |
+| reads | 25 | 31 | 36 | 97 |
+| commit | 56 | 71 | 108 | 77 |
+| **a typical save** | **105** | 146 | 254 | |
+| the slowest 1% begin at | 261 | 349 | 610 | |
+| loading the data, s | 249 | 264 | over 300 | |
+
+At a proxy a read version took 8 ms, and a commit 47. Of that, **21 went on three logs' word,** of which the sync is 2.5, then 4 on verdicts and the round, and 14 on the order team.
+
+| share of the machine | computing | sending: kernel and tunnel | withheld | idle | disk busy | event loop: median; busiest | packets a second | MB/s in; out |
+|---|---|---|---|---|---|---|---|---|
+| the sequencer | 8% | 38% | 13% | 41% | 0% | 37% | 30,000 | 2.3; 5.8 |
+| 4 order logs | 5% | 40% | 17% | 38% | 12% | 29%; 32% | 21,000 | 1.7; 2.2 |
+| 24 proxies | 10% | 43% | 9% | 38% | 0% | 46%; 56% | 20,000 | 25; 82 |
+| 12 resolvers | 12% | 30% | 16% | 42% | 0% | 48%; 61% | 9,000 | 12; 1.4 |
+| **32 logs** | 15% | 39% | 14% | 33% | 19% | **56%; 63%,** and 25% more waiting for a core | 12,000 | 57; 61 |
+| 120 storage | 14% | 40% | 14% | 31% | 6% | 35%; 45% | 7,500 | 18; 13 |
+| 48 clients | 25% | 31% | 13% | 31% | 0% | | 18,000 | 23; 15 |
+
+**Why the last were last.** The three slowest clients' hosts withheld 43 to 46% of their cores, against a median of 9. One order log's withheld 45%.
+
+**What stands in the way,** worst first:
+
+1. **A log's thread is nearly full at 57 MB/s.** At half size, with no backup, it took 98 MB/s in the same time. So its work for each save grows with its subscribers, of which it has about 30 storage servers and 10 or more backup workers. Streams four times as long saved packets, and none of that thread's time. A profile has copying first, then comparing keys and the subscribers' loop. Payloads' syncs wait behind all that.
+2. **Admission holds the load at about 150,000,** with a third of every role's machines idle. Read versions waited 200 to 500 ms, and `status` named a saturated log in most looks that named anything. While it does, early reads stop, and a save takes two attempts. We infer the rule from that, and have not traced it.
+3. **Two stragglers of the load had the resolvers' ranges cut for their keys.** The first step then took five cuts and 15 s to undo that, with gaps of up to 1.7 s. Later steps had three cuts in all.
+4. **Machines were blamed with no fault of ours:** two recoveries for logs that "lose packets", and one resolver dismissed as down, all during the load. No step had a recovery.
+5. The sequencer carries 57 bytes a save, mostly the filing of each batch by itself.
+
+The backup stayed within 9.2 s, and no shard moved in any step.
