@@ -12,6 +12,8 @@
 5. **The failure detector is not yet one rule,** and has as much code as before. `slow_sequencer` and the crowd of handshakes still fail, on a loaded host. At full size it blamed three machines during the load. Losing the sequencer with the next spare can take 600 ms.
 6. **Ten older mutants have never been seen caught,** and CI fails if it draws one that survives. The journal of [the unlanded work](patches/unlanded-work-journal.patch) lists them.
 7. Five saturated nodes did 12% less than eca5f8b1 at 18a36365. That has not been worked on, or measured again.
+8. **The results, the capacity guide and the README's figures for one host are of earlier builds.** The order team's gain by itself is not measured, since no build without it ran on the same VMs. The new cut of resolvers' ranges, the backup's restarted rounds and prefetching have had no independent attack.
+9. Two pieces of source look written twice, and we have not examined them: a stretch of `python/src/records.rs`, and the refill in `storage/src/copy_pace.rs` beside `pacing/rate_limiter.rs`.
 
 Three losses were found and fixed: a blank founder that replayed the logs onto an unmounted volume (seed 7307509), a forced recovery that left shards stuck for good, and [unfiled commits behind bad blocks](order-team-review.md), which the order team had brought.
 
@@ -19,7 +21,7 @@ Three losses were found and fixed: a blank founder that replayed the logs onto a
 
 | subject | done | not done |
 |---|---|---|
-| Room for the redesign | As before | 20,000 fresh seeds on one commit, and a checked demo. The suite has grown, and its time on idle cores is in doubt |
+| Room for the redesign | As before | 20,000 fresh seeds on one commit, and a checked demo. CI takes half a minute more than its 20 |
 | The pipeline | [The order team](order-team.md), with a model, 14 mutants and [an independent attack](order-team-review.md). At 70% of half the peak, six faults each kept nine tenths of the rate, and the longest gap was 116 ms. Resolvers' ranges follow several seconds' work, and a backup gets its workers at once | The peak, its latency, and twice the peak. The sequencer has 57 bytes a save, for 40. Faults and power cuts at full size. Thousands of light clients |
 | Overload | [Nodes are judged by silence](silence-and-load.md), on connections that load does not fill, with [an independent attack](detector-review.md). Watches leave a silent server. Keys are P-256 | Items 2 and 5 |
 | Storage | [Fewer messages](fewer-messages.md): scans prefetch, which a C program must ask for, and a sync's median fell from 4.0 to 2.8 ms. The shard map of 40 TB takes a client about 20 MB (counted). Manifests encode only what changed | A save costs the servers 479 µs and the client 451, for 350 and 260. Its p99 at 15,000 a second was 17.8 ms against 13.7, within the runs' spread. The collector frees only its own files early. The run of 50 GB, and `real-conditions` |
@@ -35,7 +37,7 @@ Three losses were found and fixed: a blank founder that replayed the logs onto a
 | 7,800 fresh seeds and 520 `--contended` | five commits, from d700ec7c to 096c4aa2 | none |
 | 3,200 fresh seeds in each run of CI | | none |
 
-`.ci/run` passed in a fresh clone of 6421e480, in 20 minutes 27 s, with another build beside its first three minutes. Only the journal has changed since.
+`.ci/run` passed in a fresh clone of 6421e480, in 20 minutes 27 s, with another build beside its first three minutes, and of ecda6706 in 20 minutes 30 s on idle cores. Only documents have changed since.
 A run of 80052ccb had failed four tests. Two had stale inputs. One met files that an abandoned round of the backup had left, and a single worker's are now kept.
 The fourth, of uploads beside small commits, was at 0.695 of a bound of 0.7 on one seed in 14. A commit's last chunk now goes with its delivery, which saves a trip. We have not swept that story's seeds since.
 
