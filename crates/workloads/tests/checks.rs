@@ -176,7 +176,8 @@ async fn quillbox_has_the_shape_of_the_job() {
     let loaded = run.store.written();
     assert!((0.9..1.1).contains(&(loaded.bytes as f64 / bytes as f64)), "{loaded:?}");
 
-    run.drive(CLOSED, 10_000).await.unwrap();
+    // The rare saves of many notes leave the mean of so many uncertain by 0.07 mutations.
+    run.drive(CLOSED, 50_000).await.unwrap();
     let written = run.store.written();
     let saves = (written.commits - loaded.commits) as f64;
     let mutations = (written.mutations - loaded.mutations) as f64 / saves;
@@ -185,7 +186,7 @@ async fn quillbox_has_the_shape_of_the_job() {
     println!(
         "{loaded:?}; a save: {mutations} mutations, {bytes} bytes; {empty_syncs} of syncs empty"
     );
-    assert!((13.0..14.0).contains(&mutations));
+    assert!((12.75..13.75).contains(&mutations));
     assert!((2600.0..3400.0).contains(&bytes));
     assert!((0.4..0.6).contains(&empty_syncs));
 }
