@@ -87,3 +87,8 @@ At 70%, with no backup, there were six faults in 75 s. No second had under 80,00
 | A resolver killed | Dismissed at once. The ranges were then cut twice, as above | 380 |
 | The sequencer killed | A recovery of 47 ms | 264 |
 | A storage node frozen for 5 s | | within the noise |
+
+## At half size again, with a backup
+
+The question: on machines of 4 and 3 cores, does half the peak hold with a backup, what does each role's thread spend its time on, and which waits make a save twice as long as the skeleton's?
+One host has no tunnel, no withheld cores and no such fan-out, so its profiles have misled us.
