@@ -22,6 +22,8 @@ use super::{
 /// its time on the excess.
 const LOPSIDED: f32 = 1.3;
 const EXCESS_LOAD_MAX: f32 = 0.15;
+/// A resolver with less load delays nobody. Ranges that were cut to fit a light load would suit the next heavy one badly.
+const RECUT_LOAD_MIN: f32 = 0.5;
 /// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
 const PROVOKED_ONE_IN: usize = 8;
 const PROVOKED_COUNT_MAX: usize = 3;
@@ -167,6 +169,8 @@ fn is_lopsided(roster: &Roster, resolvers: &[ResolverPartition]) -> bool {
         // A load that has only just begun counts at once.
         let load = member.and_then(|it| Some(it.load.short()?.max(it.report.busy)));
         share > LOPSIDED * fair
-            && load.is_some_and(|it| it * (1.0 - fair / share) >= EXCESS_LOAD_MAX)
+            && load.is_some_and(|it| {
+                it >= RECUT_LOAD_MIN && it * (1.0 - fair / share) >= EXCESS_LOAD_MAX
+            })
     })
 }
