@@ -5,10 +5,11 @@ use std::time::Duration;
 use ledgerline_runtime::{Instant, MachineTime, Runtime};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(200);
-/// Socket threads take over above the first of these loads, until it is below the second. They take a
+/// Socket threads take over above the second of these loads, until it is below the first. They take at least a
 /// quarter of the event loop's work and cost up to a core, so they are only for a loop that is nearly full.
-const SOCKET_THREADS_FROM: f32 = 0.9;
-const SOCKET_THREADS_UNTIL: f32 = 0.6;
+pub(super) const RELIEF_WHEN_FULL: [f32; 2] = [0.6, 0.9];
+/// Where many nodes have a role, commits wait for the busiest. And sockets are half of such a node's work.
+pub(super) const RELIEF_AMONG_MANY: [f32; 2] = [0.4, 0.8];
 const WITHHELD_INTERVAL: Duration = Duration::from_secs(1);
 /// Time counts for half as much after this. So a machine that was denied much under load is remembered for that while
 /// it is idle, and gets no role back too soon.
@@ -17,13 +18,13 @@ const WITHHELD_HALF_LIFE: Duration = Duration::from_secs(60);
 const WANTED_SECONDS_MIN: f32 = 2.0;
 
 /// Has socket threads relieve the event loop whenever it is busy, until this is dropped.
-pub(super) async fn relieve_when_busy(runtime: Runtime) {
+pub(super) async fn relieve_when_busy(runtime: Runtime, [until, from]: [f32; 2]) {
     let (mut load, mut relief) = (Load::new(&runtime), None);
     loop {
         runtime.tick(LOAD_INTERVAL).await;
         match load.busy_share(&runtime) {
-            SOCKET_THREADS_FROM.. if relief.is_none() => relief = Some(Relief::begin(&runtime)),
-            ..SOCKET_THREADS_UNTIL => relief = None,
+            busy if busy >= from && relief.is_none() => relief = Some(Relief::begin(&runtime)),
+            busy if busy < until => relief = None,
             _ => runtime.use_socket_threads(relief.is_some()),
         }
     }

@@ -23,6 +23,8 @@ pub struct Pipeline {
     pub proxy: Option<Rc<Proxy>>,
     pub resolver: Option<Rc<Resolver>>,
     tasks: Option<Rc<Scope>>,
+    /// One of the tasks calls for socket threads when the node is busy.
+    is_relieved: bool,
 }
 
 impl Pipeline {
@@ -84,14 +86,18 @@ impl Pipelines {
     /// generation ends: a resolver still checks old reads, and a proxy serves the clients that have not heard.
     fn start_roles(&self, running: Pipeline, generation: &Generation, state: StateId) -> Pipeline {
         let StateId { revision, run, .. } = state;
-        let Pipeline { sequencer, proxy, resolver, tasks, .. } = running;
+        let Pipeline { sequencer, proxy, resolver, tasks, is_relieved, .. } = running;
         let (host, scope) = (&self.host, tasks.unwrap_or_else(|| self.tasks.scope().into()));
         let tasks = || Tasks::clone(&scope);
         let (place, is_resolver) = self.roles_in(generation);
         let is_sequencer = self.is_own(&generation.sequencer);
-        // Other roles get more cores from more nodes, without the cost of handing bytes over.
-        if (is_sequencer || place.is_some()) && sequencer.is_none() && proxy.is_none() {
-            scope.spawn(load::relieve_when_busy(host.runtime.clone()));
+        // In a smaller cluster, other roles get more cores from more nodes, without the cost of handing bytes over.
+        let (is_busy_role, loads) = match generation.logs.has_order_team {
+            true => (generation.processes().any(|it| self.is_own(it)), load::RELIEF_AMONG_MANY),
+            false => (is_sequencer || place.is_some(), load::RELIEF_WHEN_FULL),
+        };
+        if is_busy_role && !is_relieved {
+            scope.spawn(load::relieve_when_busy(host.runtime.clone(), loads));
         }
         let start_sequencer = || Sequencer::start(host.clone(), tasks(), generation, revision);
         let start_proxy =
@@ -104,6 +110,7 @@ impl Pipelines {
             proxy: proxy.or_else(|| place.map(start_proxy)),
             resolver: resolver.or_else(|| is_resolver.then(start_resolver)),
             tasks: Some(scope),
+            is_relieved: is_relieved || is_busy_role,
         }
     }
 
