@@ -18,6 +18,7 @@ use futures::{
     future::{Either, try_join},
     stream::FuturesUnordered,
 };
+use ledgerline_host::pacing::{rounds, stream};
 use ledgerline_protocol::{
     BatchId,
     early_reads::Probes,
@@ -29,7 +30,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Peer, Responder, RpcError};
-use ledgerline_runtime::{Instant, Signal};
+use ledgerline_runtime::{Instant, Signal, provoke};
 
 use super::{Failed, Proxy};
 
@@ -173,7 +174,12 @@ impl Proxy {
             let wait = time.clamp(PROOF_WAIT.0, PROOF_WAIT.1);
             let proven_at = version.clone().unwrap_or_default();
             let proofs = proving.finish(&this.host.runtime, wait, proven_at).await;
-            let load_percent = this.host.directives.read(|directives| directives.load_percent);
+            let (load_percent, interval) =
+                this.host.directives.read(|it| (it.load_percent, it.stream_interval));
+            let round_interval = rounds::of_proxy(this.routes.proxies.get(), load_percent);
+            let is_provoked = provoke("proxy: said that storage lags");
+            let storage_lag =
+                stream::lag(interval, round_interval) + PROOF_WAIT.1 * is_provoked.into();
             for (reader, proof) in round.into_iter().zip(proofs) {
                 metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);
                 let granted = |version| Granted {
@@ -182,6 +188,7 @@ impl Proxy {
                     is_confirmed,
                     invites: reader.is_invited,
                     load_percent,
+                    storage_lag,
                 };
                 reader.reply.send(&version.clone().map(granted));
             }

@@ -3,6 +3,9 @@
 //! One that is not proven is work lost at storage, which admission has not allowed. So each takes
 //! *credit*, and only a proof returns that, with a quarter more. Early reads therefore stop while over
 //! a fifth of them fail, and while read versions do not come. Ordinary reads slowly earn new credit.
+//!
+//! In a large cluster, a read at the newest version waits for storage to hear of that. So a busy client takes a base
+//! that storage has already. That fails a program which reads what it has only just written, and is then given up.
 
 use std::time::Duration;
 
@@ -15,17 +18,24 @@ const BASE_AGE_MAX: Duration = Duration::from_secs(1);
 const PRICE: usize = 64;
 const REFUND: usize = PRICE + PRICE / 4;
 /// Bounds the early reads that are lost when proofs begin to fail.
-const CREDIT_MAX: usize = 1024 * PRICE;
+const CREDIT_MAX: usize = 2048 * PRICE;
+/// Once so many more have failed than were proven, only the newest base is used for a while.
+const EXCESS_FAILURES_MAX: usize = 128;
+const NEWEST_ONLY_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct EarlyReads {
     /// The newest version that is known to be committed, and when it was last heard of.
     base: Option<(Version, Instant)>,
     credit: usize,
+    storage_lag: Duration,
+    excess_failures: usize,
+    newest_only_until: Instant,
 }
 
 impl EarlyReads {
     pub fn new() -> Self {
-        Self { base: None, credit: CREDIT_MAX }
+        let (storage_lag, excess_failures, newest_only_until) = Default::default();
+        Self { base: None, credit: CREDIT_MAX, storage_lag, excess_failures, newest_only_until }
     }
 
     /// An old base gives way even to a lower version, since it may be of a dropped history.
@@ -51,8 +61,22 @@ impl EarlyReads {
         Some(base)
     }
 
-    pub fn on_proven(&mut self, reads: usize) {
-        self.credit = CREDIT_MAX.min(self.credit + reads * REFUND);
+    /// What a round of several transactions should use in place of the `newest` base.
+    pub fn stored_base(&mut self, newest: Version, now: Instant) -> Version {
+        if self.excess_failures > EXCESS_FAILURES_MAX {
+            (self.excess_failures, self.newest_only_until) = (0, now + NEWEST_ONLY_FOR);
+        }
+        match now < self.newest_only_until {
+            true => newest,
+            false => newest.minus(self.storage_lag.as_micros() as u64),
+        }
+    }
+
+    /// Of so many `reads`, so many were `proven`.
+    pub fn on_answer(&mut self, proven: usize, reads: usize, storage_lag: Duration) {
+        self.storage_lag = storage_lag;
+        self.credit = CREDIT_MAX.min(self.credit + proven * REFUND);
+        self.excess_failures = (self.excess_failures + reads - proven).saturating_sub(proven);
     }
 }
 
@@ -64,7 +88,8 @@ mod tests {
     fn early_of_many(early: &mut EarlyReads, proven_in_ten: usize) -> usize {
         (0..100_000).fold(0, |count, _| {
             let is_early = early.begin(1, Instant::default()).is_some();
-            early.on_proven(usize::from(is_early && count % 10 < proven_in_ten));
+            let is_proven = is_early && count % 10 < proven_in_ten;
+            early.on_answer(is_proven.into(), is_early.into(), Duration::ZERO);
             count + usize::from(is_early)
         })
     }
@@ -74,9 +99,21 @@ mod tests {
         let mut early = EarlyReads::new();
         early.on_committed(Version(1), Instant::default());
         assert_eq!(early_of_many(&mut early, 9), 100_000);
-        assert!(early_of_many(&mut early, 0) < 3_000);
+        assert!(early_of_many(&mut early, 0) < 4_000);
         assert!(early_of_many(&mut early, 5) < 5_000);
         assert!(early_of_many(&mut early, 9) > 99_000);
+    }
+
+    #[test]
+    fn the_base_is_one_that_storage_has_unless_most_proofs_fail() {
+        let (mut early, now, newest) = (EarlyReads::new(), Instant::default(), Version(50_000));
+        assert_eq!(early.stored_base(newest, now), newest);
+        let lag = Duration::from_millis(20);
+        (0..100).for_each(|_| early.on_answer(60, 100, lag));
+        assert_eq!(early.stored_base(newest, now), Version(30_000));
+        (0..2).for_each(|_| early.on_answer(0, 100, lag));
+        assert_eq!(early.stored_base(newest, now), newest);
+        assert_eq!(early.stored_base(newest, now + NEWEST_ONLY_FOR), Version(30_000));
     }
 
     #[test]

@@ -266,7 +266,7 @@ impl ReadVersions {
         };
         let asked = self.runtime().now();
         let answer = self.pipeline.confirmations.read_version(self.runtime(), ask).await;
-        let Granted { version, proof, invites, load_percent, .. } = match answer {
+        let Granted { version, proof, invites, load_percent, storage_lag, .. } = match answer {
             Ok(granted) => granted,
             Err(refused) => return round.answer(&Err(refused), Proof::default(), &self.read_queue),
         };
@@ -277,9 +277,9 @@ impl ReadVersions {
         if priority == Priority::Normal {
             self.read_queue.on_version_after(self.runtime().now() - asked);
         }
-        let places = 0..probes.ranges.iter().count();
-        let proven = places.filter(|&place| proof.holds(place, probes.base, version)).count();
-        self.early_reads.lock().on_proven(proven);
+        let reads = probes.ranges.iter().count();
+        let proven = (0..reads).filter(|&place| proof.holds(place, probes.base, version)).count();
+        self.early_reads.lock().on_answer(proven, reads, storage_lag);
         self.on_committed(version);
         round.answer(&Ok(version), proof, &self.read_queue);
     }
@@ -290,7 +290,11 @@ impl ReadVersions {
         if priority != Priority::Normal || count == 0 {
             return None;
         }
-        let base = self.early_reads.lock().begin(count, self.runtime().now())?;
+        let (mut early_reads, now) = (self.early_reads.lock(), self.runtime().now());
+        let newest = early_reads.begin(count, now)?;
+        let base =
+            if round.transactions > 1 { early_reads.stored_base(newest, now) } else { newest };
+        drop(early_reads);
         Some(round.read_early(base, count, &self.read_queue))
     }
 

@@ -36,6 +36,12 @@ pub fn interval(servers: usize, teams: usize, cores: Option<u32>, load_percent: 
     INTERVAL_MAX.min(STEP * least.div_duration_f32(STEP) as u32)
 }
 
+/// How long after a version is given out nearly all servers have it. Logs hear of it a `round` later, and a busy one
+/// may take twice as long over each step.
+pub fn lag(interval: Duration, round: Duration) -> Duration {
+    if interval.is_zero() { Duration::ZERO } else { 2 * (interval + round) }
+}
+
 /// A number that every log derives alike for one subscriber, and that spreads subscribers over the interval.
 pub fn phase(ranges: &RangeList) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(ranges)

@@ -61,6 +61,8 @@ pub struct Granted {
     pub invites: bool,
     /// How busy the cluster is. A client batches more as that rises.
     pub load_percent: u8,
+    /// How far storage usually is behind the versions that are given out.
+    pub storage_lag: Duration,
 }
 
 impl GetReadVersion {
