@@ -93,7 +93,7 @@ impl Proxy {
         }
         let (runtime, sequence, began) =
             (&self.host.runtime, holders.sequence, self.host.runtime.now());
-        self.awaiting_holders.borrow_mut().insert(sequence);
+        self.awaiting_holders.borrow_mut().insert(sequence, holders.team);
         let answered = async {
             while !are_enough(holders.sure) && are_enough(holders.sure | holders.silent) {
                 let reply = holders.replies.next().await.expect("one is silent");
@@ -104,7 +104,7 @@ impl Proxy {
         let late = async {
             let mut timeouts = 0;
             while timeouts < TIMEOUTS_MAX + bytes / BYTES_FOR_EACH_TIMEOUT {
-                let is_oldest = self.awaiting_holders.borrow().first() == Some(&sequence);
+                let is_oldest = self.awaiting_holders.borrow().keys().next() == Some(&sequence);
                 runtime.sleep_patiently(self.host.timeouts(1.0)).await;
                 timeouts += usize::from(is_oldest);
             }

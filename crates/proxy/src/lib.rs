@@ -30,7 +30,7 @@ mod transaction;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::BTreeMap,
     convert::Infallible,
     fmt::Display,
     rc::Rc,
@@ -95,8 +95,8 @@ pub struct Proxy {
     link_test: LinkTest,
     /// For each team, a bit for each member that had the last payload in time.
     punctual_logs: Vec<Cell<u8>>,
-    /// The sequence numbers of the payloads that wait for three logs' word.
-    awaiting_holders: RefCell<BTreeSet<u64>>,
+    /// The payloads that wait for three logs' word: the team of each, by its sequence number.
+    awaiting_holders: RefCell<BTreeMap<u64, usize>>,
     /// How many have begun.
     rounds: Signal<u64>,
     /// An order waits for the next round.
@@ -286,9 +286,14 @@ impl Proxy {
         self.generation
     }
 
-    /// The team that this round's messages go to.
+    /// The team that this round's messages go to. With an order team, no commit waits for a team that it was not sent
+    /// to. So the turn then passes on to one that owes the fewest answers.
     fn team_in_turn(&self) -> usize {
-        (self.index + self.teams_asked.get()) % self.log_teams.len()
+        let (first, count) = (self.index + self.teams_asked.get(), self.log_teams.len());
+        let awaiting = self.awaiting_holders.borrow();
+        let owed = |team: &usize| awaiting.values().filter(|other| *other == team).count();
+        let teams = (first..first + count).map(|team| team % count);
+        self.order_team.as_ref().and_then(|_| teams.min_by_key(owed)).unwrap_or(first % count)
     }
 
     fn raise_watermark(&self, watermark: BatchId) {
