@@ -93,6 +93,28 @@ fn no_commit_waits_for_one_frozen_log_of_any_team() {
     }
 }
 
+#[test]
+fn few_commits_go_to_a_team_that_is_slow() {
+    stage(small(), async |cluster, story| {
+        let generation = with_order_team(cluster, story).await;
+        let logs = machines(cluster, &generation.logs.teams[0]);
+        let links = |proxy: &Rc<Machine>| links_between(proxy, logs.iter().map(|log| log.id));
+        let links = Vec::from_iter(machines(cluster, &generation.proxies).iter().flat_map(links));
+        cluster.network.slow_down(&links, 30 * MILLI);
+        let database = application(cluster);
+        let commit = async |key: u32| {
+            cluster.sleep(MILLI * key).await;
+            let (transaction, began) = (database.begin(), cluster.timeline().now());
+            transaction.set(key.to_be_bytes(), "");
+            transaction.commit().await.unwrap();
+            cluster.timeline().now() - began
+        };
+        let times = futures::future::join_all((0..500).map(commit)).await;
+        let slow = times.iter().filter(|time| **time > 30 * MILLI).count();
+        assert!((1..100).contains(&slow), "{slow} of 500 were slow");
+    });
+}
+
 /// One order log lags, and one proxy hears another late. So of the first three that answer it, one lacks the last commit.
 #[test]
 fn a_read_version_covers_a_commit_that_one_of_its_three_order_logs_lacks() {
