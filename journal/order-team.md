@@ -92,3 +92,35 @@ At 70%, with no backup, there were six faults in 75 s. No second had under 80,00
 
 The question: on machines of 4 and 3 cores, does half the peak hold with a backup, what does each role's thread spend its time on, and which waits make a save twice as long as the skeleton's?
 One host has no tunnel, no withheld cores and no such fan-out, so its profiles have misled us.
+
+The run had the same 130 VMs with a core more for each node, 39cbf9ce with fat LTO, TLS, a backup, and 30 GB of data. Each step ran once, for 8 to 12 s. Every answer was right, and the data was not audited.
+Hosts withheld 7 to 13% of the cores. **The skeleton took 31 to 33 ms,** with a p99 of 66 to 90. A temporary patch could switch admission off, call for socket threads sooner, and set intervals.
+
+| offered | changes | done | save p50; p99, ms |
+|---|---|---|---|
+| 62,500 | | all | 36; 96 |
+| **125,000** | | all | **53; 137** |
+| 125,000 | no admission | all | 44; 93 |
+| 125,000 | and socket threads on all nodes | all | 48; 107 |
+| 125,000 | on the pipeline's, with four other sets of intervals | all | 45 to 47; 93 to 123 |
+| 150,000 | | all | 63; 148 |
+| 175,000 | no admission, socket threads from 75% | 171,000 | 93; 199 |
+| 175,000 | and rounds of 4 ms, streams of 10 | 171,000 | 79; 170 |
+| 200,000 | the same | 183,000 | 342; 1,136. The clients' machines were full |
+
+So half the machines hold half the peak with a backup, which stayed within 4.3 s, and have two fifths more to give. The intervals matter less than the hosts' noise.
+
+- **Nearly every early read waited at storage,** for 6 to 11 ms. Its version was the newest that the client knew, which reaches storage a round and a stream later. A busy client now reads at a version that is twice those older.
+  A program that reads what it has just written would lose all its proofs so. A client therefore goes back to the newest version for 2 s when most of them fail.
+- **Credit for early reads was half used up by those in flight.** It is doubled.
+- **A log's thread is not mostly the filter's,** as we had guessed. Of its 51% of a core, the kernel has 17, the filter about 8, copying 4, TLS 2.4 and assembly 2. Socket threads took it from 59% to 33%, and a proxy's from 56% to 25%.
+  So with an order team, every node of the pipeline now calls for them from 80%. One pass that divides a batch among all subscribers was designed, and not built: it would gain 7% of a core.
+- **A proxy sent to every team in turn,** however slow. It now passes over one that owes it answers. In the simulator, with one team of two 30 ms late, 27 commits of 500 were slow in place of 242.
+- **The sequencer's host withheld 62% of its cores** for one step. The order team then took 21 ms in place of 5, and no rate was lost. Nothing moves a sequencer for that.
+- The sequencer carried 40 to 50 bytes a save at half the peak, and 26 at 175,000, since its messages follow the rounds.
+- One recovery during the load blamed a node for losing packets.
+
+## At full size again
+
+The question: on machines of 4 and 3 cores, with the changes above and one admission rule, does the peak hold for ten minutes, through faults, and with twice as much offered?
+Half the size has half the subscribers for each log, and half the proxies for the order team, and it was those that filled last time.
