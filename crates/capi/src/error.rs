@@ -94,6 +94,7 @@ codes! {
     4000: c"An unknown error occurred",
     4100 INTERNAL: c"An internal error occurred",
     6000: c"Client tried to access unauthorized data",
+    6100: c"A bounded add would have passed its bound",
 }
 
 impl From<ledgerline_client::Error> for Code {

@@ -399,13 +399,32 @@ impl Session {
     }
 }
 
+/// Ledgerline's own type of mutation, far from FoundationDB's numbers.
+pub const BOUNDED_ADD: c_int = 200;
+
 /// Writes. Call them through [`Session::change`].
 impl Session {
-    pub fn mutate(&mut self, kind: MutationKind, key: &[u8], operand: &[u8]) -> Result<()> {
+    /// Returns whether the write is to have no conflict range.
+    fn begin_write(&mut self, key: &[u8]) -> Result<bool> {
         self.refuse_after_commit()?;
         system_keys::check_write(&self.settings, key)?;
         self.progress = Progress::Used;
-        let skip_conflict = std::mem::take(&mut self.settings.skip_next_write_conflict);
+        Ok(std::mem::take(&mut self.settings.skip_next_write_conflict))
+    }
+
+    /// Others' bounds rest on its conflict range, so no option takes that away.
+    pub fn add_within(&mut self, key: &[u8], operand: &[u8]) -> Result<()> {
+        self.begin_write(key)?;
+        let (&[amount, least, most], []) = operand.as_chunks() else {
+            return Err(Code::INVALID_CALL);
+        };
+        let [amount, least, most] = [amount, least, most].map(i64::from_le_bytes);
+        self.client.add_within(key, amount, least..=most);
+        Ok(())
+    }
+
+    pub fn mutate(&mut self, kind: MutationKind, key: &[u8], operand: &[u8]) -> Result<()> {
+        let skip_conflict = self.begin_write(key)?;
         match kind {
             MutationKind::ClearRange if is_special(key) => {
                 return special_keys::write(&self.settings, Some((key, operand)));

@@ -41,6 +41,8 @@ pub enum Error {
     )]
     CommitUnresolved(String),
 
+    #[error("not committed: a bounded add would have passed its bound")]
+    BoundPassed,
     #[error("the transaction timed out, and was not committed")]
     TimedOut,
     #[error("the transaction was reset or dropped before the operation ended")]
@@ -144,6 +146,7 @@ impl Error {
             Self::ValueTooLarge { .. } => 2103,
             Self::CorruptShardMap | Self::CorruptRestoreNotice | Self::Broken => 4100,
             Self::Refused(_) | Self::Denied(_) => 6000,
+            Self::BoundPassed => 6100,
         }
     }
 

@@ -28,6 +28,8 @@ pub enum Share {
     LogCache,
     /// A resolver's history of writes. When full, it keeps fewer seconds.
     Resolver,
+    /// The sequencer's sums of bounded adds. When full, it keeps fewer seconds.
+    Sums,
     /// Commits that wait for a batch. Further ones are refused.
     CommitQueue,
     /// Requests that are still arriving. Further ones wait in their sockets.
@@ -49,7 +51,8 @@ impl Share {
             Self::ColdReads => 2,
             Self::Watches => 2,
             Self::LogCache => 6,
-            Self::Resolver => 9,
+            Self::Resolver => 8,
+            Self::Sums => 1,
             Self::CommitQueue => 6,
             Self::Intake => 5,
             Self::Backup => 2,
@@ -121,7 +124,8 @@ mod tests {
     #[test]
     fn the_shares_add_up() {
         let storage = [Cache, Window, Engine, ColdReads, Watches];
-        let all = storage.into_iter().chain([LogCache, Resolver, CommitQueue, Intake, Backup]);
+        let all =
+            storage.into_iter().chain([LogCache, Resolver, Sums, CommitQueue, Intake, Backup]);
         assert_eq!(all.map(|share| share.percent()).sum::<u64>(), 100);
     }
 }

@@ -114,7 +114,7 @@ impl Commits {
     pub fn count(&self, outcome: &CommitOutcome) {
         let counter = match outcome {
             CommitOutcome::Committed(_) => &self.committed,
-            CommitOutcome::NotCommitted(Abort::Conflict(_)) => &self.conflict,
+            CommitOutcome::NotCommitted(Abort::Conflict(_) | Abort::BoundInDoubt) => &self.conflict,
             CommitOutcome::NotCommitted(Abort::TooOld) => &self.too_old,
             CommitOutcome::NotCommitted(_) => &self.refused,
             CommitOutcome::Unknown => &self.unknown,

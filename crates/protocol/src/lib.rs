@@ -2,6 +2,7 @@
 //! and every message. This crate does no I/O and knows no role's insides.
 
 pub mod atomic;
+pub mod bounded;
 mod cluster_file;
 mod cluster_state;
 pub mod codec;

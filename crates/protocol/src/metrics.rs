@@ -64,7 +64,9 @@ impl Usage {
         let attempt = Self { commits: 1, ..Self::default() };
         match outcome {
             CommitOutcome::Committed(_) => attempt,
-            CommitOutcome::NotCommitted(Abort::Conflict(_)) => Self { conflicts: 1, ..attempt },
+            CommitOutcome::NotCommitted(Abort::Conflict(_) | Abort::BoundInDoubt) => {
+                Self { conflicts: 1, ..attempt }
+            }
             _ => Self { other_failures: 1, ..attempt },
         }
     }

@@ -3,7 +3,7 @@
 //! The proxy takes the common prefix out of each transaction's writes, and lays all ranges in one buffer, which the
 //! resolver cuts up without copying.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ConflictRange, ConflictRanges, ConflictRangesBuilder, Key, PrefixedRanges, Version,
     Versionstamp,
+    bounded::{BoundedAdd, KeyDigest},
     codec::{self, DecodeError},
     conflict::unpack_all,
     messages::resolver::Footprint,
@@ -27,6 +28,9 @@ pub struct Check {
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
     pub unlisted: ConflictRanges,
+    pub added: ConflictRanges,
+    /// For the sequencer, and so in no share.
+    pub bounded_adds: Vec<BoundedAdd<KeyDigest>>,
     /// It counts as writing every key that begins with one of these and then its versionstamp.
     pub stamped_prefixes: Vec<Key>,
 }
@@ -34,7 +38,7 @@ pub struct Check {
 #[derive(Serialize, Deserialize)]
 struct Share {
     headers: Vec<Header>,
-    /// For each transaction: its unlisted writes, its reads, the prefix of its writes, and their suffixes.
+    /// For each transaction: its unlisted writes, its added keys, its reads, the prefix of its writes, and their suffixes.
     ranges: Bytes,
 }
 
@@ -44,8 +48,8 @@ struct Header {
     read_version: Option<Version>,
     /// Of a transaction that holds a turn.
     sender: Option<u64>,
-    /// Of its four parts of [`Share::ranges`].
-    lengths: [usize; 4],
+    /// Of its five parts of [`Share::ranges`].
+    lengths: [usize; 5],
     stamped_bytes: usize,
 }
 
@@ -62,6 +66,7 @@ pub fn encode(checks: &[Check]) -> Bytes {
         let prefix = PrefixedRanges::prefix_of(bounds, bytes);
 
         ranges.extend(&check.unlisted);
+        ranges.extend(&check.added);
         ranges.extend(reads);
         ranges.0.extend_from_slice(prefix);
         let suffixes_begin = ranges.len();
@@ -72,12 +77,13 @@ pub fn encode(checks: &[Check]) -> Bytes {
             let rooms = ConflictRange::Span { begin: &begin, end: &end };
             ranges.push_prefixed(&before[prefix.len()..], rooms);
         }
-        let [unlisted, reads] = [&check.unlisted, reads].map(|it| it.packed().len());
+        let [unlisted, added, reads] =
+            [&check.unlisted, &check.added, reads].map(|it| it.packed().len());
         headers.push(Header {
             place,
             read_version,
             sender: check.holds_turn.then_some(check.sender),
-            lengths: [unlisted, reads, prefix.len(), ranges.len() - suffixes_begin],
+            lengths: [unlisted, added, reads, prefix.len(), ranges.len() - suffixes_begin],
             stamped_bytes: ranges.len() - stamped_begin,
         });
     }
@@ -90,16 +96,25 @@ pub fn decode(share: &[u8]) -> Result<Vec<(u16, Footprint)>, DecodeError> {
     let Share { headers, ranges: mut rest } = codec::decode(share)?;
     let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
     let footprint = |Header { place, read_version, sender, lengths, stamped_bytes }| {
-        let [unlisted, reads, prefix, suffixes] = lengths;
-        let (unlisted, reads) = (cut(unlisted)?.try_into()?, cut(reads)?.try_into()?);
+        let [unlisted, added, reads, prefix, suffixes] = lengths;
+        let (unlisted, added) = (cut(unlisted)?.try_into()?, cut(added)?.try_into()?);
+        let reads = cut(reads)?.try_into()?;
         let (prefix, suffixes) = (cut(prefix)?, ConflictRanges::try_from(cut(suffixes)?)?);
         if !ends_with_rooms(&suffixes, stamped_bytes) {
             return Err(Malformed);
         }
         let (holds_turn, writes) = (sender.is_some(), PrefixedRanges::new(prefix, suffixes));
         let writes = writes.ok_or(Malformed)?;
-        let footprint =
-            Footprint { read_version, holds_turn, sender, reads, writes, stamped_bytes, unlisted };
+        let footprint = Footprint {
+            read_version,
+            holds_turn,
+            sender,
+            reads,
+            writes,
+            stamped_bytes,
+            unlisted,
+            added,
+        };
         Ok((place, footprint))
     };
     headers.into_iter().map(footprint).collect()
@@ -131,6 +146,17 @@ fn ends_with_rooms(ranges: &ConflictRanges, bytes: usize) -> bool {
 }
 
 impl Footprint {
+    /// As turns and loads see it, to which a bounded add is a blind write, or for a turn's holder also a read.
+    pub fn plain(&self) -> Cow<'_, Self> {
+        if self.added.is_empty() {
+            return Cow::Borrowed(self);
+        }
+        let with_added = |ranges: &ConflictRanges| self.added.iter().chain(ranges.iter()).collect();
+        let reads = if self.holds_turn { with_added(&self.reads) } else { self.reads.clone() };
+        let writes = with_added(&self.writes.expand()).into();
+        Cow::Owned(Self { reads, writes, added: ConflictRanges::default(), ..self.clone() })
+    }
+
     /// From now on it writes the keys that have one of the `stamps`, which are not empty, where its own will go.
     pub fn stamp(&mut self, stamps: Range<Versionstamp>) {
         if self.stamped_bytes == 0 {
@@ -203,7 +229,7 @@ mod tests {
             assert!(decode(&codec::encode(&share)).is_err());
         }
         let mut share = whole();
-        share.headers[1].lengths = [usize::MAX; 4];
+        share.headers[1].lengths = [usize::MAX; 5];
         assert!(decode(&codec::encode(&share)).is_err());
     }
 }

@@ -45,7 +45,7 @@ impl Reads {
     pub fn get(&self, place: u16, ReadId { seat, nth }: ReadId) -> Option<KeyRange> {
         let share = self.0.get(usize::from(seat))?;
         let check = &share[share.binary_search_by_key(&place, |check| check.place).ok()?];
-        Some(check.reads.iter().nth(nth as usize)?.to_key_range())
+        Some(check.added.iter().chain(check.reads.iter()).nth(nth as usize)?.to_key_range())
     }
 }
 

@@ -274,6 +274,8 @@ impl Sent {
                 }
                 Loss::TooOld => Abort::TooOld,
                 Loss::FutureVersion => Abort::FutureVersion,
+                Loss::BoundPassed => Abort::BoundPassed,
+                Loss::BoundInDoubt => Abort::BoundInDoubt,
             });
             let stamp = Versionstamp { version, index: ordered.first_index + place };
             let outcome =

@@ -29,8 +29,9 @@ pub fn split(routing: &Routing, checks: &[Check]) -> Vec<Vec<Check>> {
     let past = routing.past.iter().flat_map(|map| {
         let older = checks.iter().filter(|it| it.read_version.is_some_and(|read| read < map.until));
         Partitions::of(&map.partitions).partition(older.map(|check| {
-            let Check { place, read_version, ref reads, .. } = *check;
-            Check { place, read_version, reads: reads.clone(), ..Check::default() }
+            let Check { place, read_version, ref reads, ref added, .. } = *check;
+            let (reads, added) = (reads.clone(), added.clone());
+            Check { place, read_version, reads, added, ..Check::default() }
         }))
     });
     past.chain(Partitions::of(&routing.present).partition(checks.iter().cloned())).collect()
@@ -68,11 +69,23 @@ impl Partitions {
                 let is_written = |write: ConflictRange| self.of_write(write).contains(&partition);
                 let writes = self.keep(partition, &whole.writes, is_written);
                 let unlisted = self.keep(partition, &whole.unlisted, is_written);
+                let added = self.keep(partition, &whole.added, is_written);
                 let own = stamped.iter().filter(|(_, partitions)| partitions.contains(&partition));
                 let stamped_prefixes = Vec::from_iter(own.map(|&(prefix, _)| prefix.clone()));
                 let is_stamped = !stamped_prefixes.is_empty();
-                if is_stamped || !(reads.is_empty() && writes.is_empty() && unlisted.is_empty()) {
-                    share.push(Check { reads, writes, unlisted, stamped_prefixes, ..whole });
+                if is_stamped
+                    || [&reads, &writes, &unlisted, &added].iter().any(|it| !it.is_empty())
+                {
+                    let bounded_adds = Vec::new();
+                    share.push(Check {
+                        reads,
+                        writes,
+                        unlisted,
+                        added,
+                        bounded_adds,
+                        stamped_prefixes,
+                        ..whole
+                    });
                 }
             }
         }
@@ -103,14 +116,14 @@ impl Partitions {
     /// From the first partition that a transaction needs to the last.
     fn visited_by(
         &self,
-        Check { reads, writes, unlisted, stamped_prefixes, .. }: &Check,
+        Check { reads, writes, unlisted, added, stamped_prefixes, .. }: &Check,
     ) -> RangeInclusive<usize> {
         if self.0.len() == 1 {
             return 0..=0;
         }
         let reads = reads.iter().filter_map(|read| self.of_read(read));
-        let all =
-            reads.chain(writes.iter().chain(unlisted.iter()).map(|write| self.of_write(write)));
+        let writes = writes.iter().chain(unlisted.iter()).chain(added.iter());
+        let all = reads.chain(writes.map(|write| self.of_write(write)));
         let all = all.chain(stamped_prefixes.iter().map(|prefix| self.of_stamped(prefix)));
         all.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())).unwrap_or(0..=0)
     }

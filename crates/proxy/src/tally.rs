@@ -2,10 +2,11 @@
 
 use ledgerline_protocol::{
     Version,
+    bounded::{BoundedAdd, KeyDigest},
     messages::{
         proxy::Abort,
         resolver::{CheckId, Race, Verdicts},
-        sequencer::{Conditions, Part},
+        sequencer::{Bounds, Conditions, Part},
     },
     routing::RoutingId,
     share::Check,
@@ -25,6 +26,7 @@ pub struct Tally {
 struct Waiting {
     place: u16,
     read_version: Option<Version>,
+    bounded_adds: Vec<BoundedAdd<KeyDigest>>,
     verdicts_due: usize,
     /// The least of its verdicts'.
     checked: Version,
@@ -40,6 +42,11 @@ pub struct Ready {
 }
 
 impl Waiting {
+    fn bounds(&self) -> Option<Bounds> {
+        let (place, read_version, adds) = (self.place, self.read_version?, &self.bounded_adds);
+        (!adds.is_empty()).then(|| Bounds { place, read_version, adds: adds.clone() })
+    }
+
     fn is_ready(&self) -> bool {
         self.verdicts_due == 0 || self.abort.is_some()
     }
@@ -55,6 +62,7 @@ impl Tally {
         let mut waiting = Vec::from_iter(checks.iter().map(|check| Waiting {
             place: check.place,
             read_version: check.read_version,
+            bounded_adds: check.bounded_adds.clone(),
             verdicts_due: 0,
             checked: Version(u64::MAX),
             abort: None,
@@ -109,6 +117,7 @@ impl Tally {
 
         let checked = passed.clone().map(|it| it.checked).min().unwrap_or_default();
         let safe = checked.plus(self.lifetime).minus(window_versions)..=watermark;
+        let bounds = passed.clone().filter_map(Waiting::bounds).collect();
         let read_versions = passed.filter_map(|it| Some((it.place, it.read_version?)));
         let conditions = Conditions {
             routing: self.routing,
@@ -116,6 +125,7 @@ impl Tally {
             lifetime: self.lifetime,
             races: self.races.extract_if(.., |race| part.commits(race.place)).collect(),
             read_versions: read_versions.filter(|(_, read)| !safe.contains(read)).collect(),
+            bounds,
         };
         let transactions = ready.into_iter().map(|it| (it.place, it.abort)).collect();
         Ready { part, conditions, transactions }

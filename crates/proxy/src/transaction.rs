@@ -8,6 +8,7 @@ use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END, Key,
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
     Versionstamp,
+    bounded::{self, BoundedAdd, KeyDigest},
     limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
     messages::proxy::{Commit, CommitOutcome, Priority},
     metrics::Usage,
@@ -16,6 +17,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Prepared, Responder};
 use ledgerline_runtime::{ClientId, Instant};
+use ring::digest::{SHA256, digest};
 
 use super::probes::unlisted_writes;
 
@@ -23,6 +25,8 @@ use super::probes::unlisted_writes;
 pub(super) const OVERHEAD_BYTES: usize = 256;
 /// Storage takes about eight times as long to look a key up in the engine as to write it.
 const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
+/// What a bounded add takes at the sequencer. That keeps an order to a few milliseconds there.
+const BOUNDED_ADD_BYTES: usize = 128;
 /// What an operation costs that may copy a large value, and leave it as large for the next.
 pub(super) const UNBOUNDED_BYTES: usize = 64 << 10;
 
@@ -44,6 +48,8 @@ pub struct Summary {
     unlisted: ConflictRanges,
     /// What precedes the versionstamp in each key that has one.
     stamped_prefixes: Vec<Key>,
+    added: ConflictRanges,
+    bounded_adds: Vec<BoundedAdd<KeyDigest>>,
 }
 
 impl Prepared for Inspected {
@@ -55,10 +61,13 @@ impl Prepared for Inspected {
 }
 
 impl Summary {
-    fn of(Commit { mutations, writes, .. }: &Commit) -> Self {
+    fn of(commit: &Commit) -> Self {
         use MutationKind::*;
+        let Commit { mutations, writes, bounded_adds, .. } = commit;
         let unlisted = unlisted_writes(mutations, writes);
-        let mut summary = Self { unlisted, ..Self::default() };
+        let (added, bounded_adds) =
+            (commit.added().collect(), bounded_adds.iter().map(digested).collect());
+        let mut summary = Self { unlisted, added, bounded_adds, ..Self::default() };
         for Mutation { kind, key, .. } in mutations.iter() {
             summary.mutations += 1;
             summary.cost += OVERHEAD_BYTES + cost_beyond_a_write(kind);
@@ -73,6 +82,11 @@ impl Summary {
         summary.stamped_prefixes.dedup();
         summary
     }
+}
+
+fn digested(&BoundedAdd { ref key, amount, margin }: &BoundedAdd) -> BoundedAdd<KeyDigest> {
+    let key = *digest(&SHA256, key).as_ref().first_chunk().expect("it has 32 bytes");
+    BoundedAdd { key, amount, margin }
 }
 
 pub(super) struct Transaction {
@@ -157,8 +171,10 @@ impl Transaction {
     }
 
     pub fn bytes(&self) -> usize {
-        let packed = [self.reads.packed(), self.writes.packed(), self.mutations.packed()];
-        OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>() - self.sent_bytes
+        let ranges = [&self.reads, &self.writes, &self.summary.added].map(|it| it.packed().len());
+        let bounded = self.summary.bounded_adds.len() * BOUNDED_ADD_BYTES;
+        OVERHEAD_BYTES + ranges.iter().sum::<usize>() + bounded + self.mutation_bytes()
+            - self.sent_bytes
     }
 
     /// What it may cost the cluster, in bytes. Storage takes as long over a key as over hundreds of those.
@@ -281,6 +297,8 @@ impl Transaction {
             reads: reads.finish(),
             writes: self.writes.clone(),
             unlisted: self.summary.unlisted.clone(),
+            added: self.summary.added.clone(),
+            bounded_adds: self.summary.bounded_adds.clone(),
             stamped_prefixes: self.summary.stamped_prefixes.clone(),
         }
     }
@@ -292,6 +310,14 @@ pub fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
     let writable_end = if trust == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
     let mut bytes = validate_ranges(&commit.reads, KEYSPACE_END)?;
     bytes += validate_ranges(&commit.writes, writable_end)?;
+    let adds = &commit.bounded_adds;
+    if adds.len() > bounded::KEYS_MAX || !adds.is_sorted_by(|a, b| a.key < b.key) {
+        return Err(format!("bounded adds must be in order, and at most {}", bounded::KEYS_MAX));
+    }
+    for add in adds {
+        validate_mutation(Mutation::new(MutationKind::Add, &add.key, b""), writable_end)?;
+        bytes += add.key.len();
+    }
     for (index, mutation) in commit.mutations.iter().enumerate() {
         if index == TRANSACTION_ITEMS_MAX {
             return Err(format!("a transaction may hold at most {index} mutations"));

@@ -31,6 +31,8 @@ pub struct Candidates {
     entries: Slab<Entry>,
     reads: RangeIndex,
     writes: RangeIndex,
+    /// The keys of bounded adds, which meet both of those, and not each other.
+    added: RangeIndex,
     /// The reads that are not in their index yet. A lone proxy's are mostly settled before anybody looks for them.
     waiting_reads: FxHashMap<usize, RangeSet>,
     /// The entries that write fence keys.
@@ -48,6 +50,8 @@ struct Check {
 struct Entry {
     candidate: Candidate,
     seat: u16,
+    /// How many keys it adds to. A [`ReadId`] counts those first.
+    added: u32,
     /// The version of the last cut before it came.
     checked: Version,
     footprint: Footprint,
@@ -62,7 +66,7 @@ impl Entry {
             let (nth, (read, offset)) = (0..).zip(reads.placed()).last()?;
             read.reaches(KEYSPACE_END).then_some((nth, offset))
         }))?;
-        Some((nth, reads.at(offset)))
+        Some((self.added + nth, reads.at(offset)))
     }
 }
 
@@ -90,15 +94,22 @@ impl Candidates {
         let (candidate, seat) = (Candidate { check: share.check, place }, share.seat);
         let reads = RangeSet::new(footprint.reads.clone().into());
         let writes = RangeSet::new(footprint.writes.clone());
+        let added = footprint.added.iter().count() as u32;
+        let keys = (added > 0).then(|| RangeSet::new(footprint.added.clone().into()));
         let (footprint, fence_key) = (footprint.clone(), OnceCell::new());
-        let own = Entry { candidate, seat, checked, footprint, fence_key };
+        let own = Entry { candidate, seat, added, checked, footprint, fence_key };
 
         let mut recent = 0;
-        let is_no_crowd = |entry: usize| {
+        let mut is_no_crowd = |entry: usize| {
             recent += usize::from(checked.since(self.entries[entry].checked) < RECENT_VERSIONS);
             recent <= WRITERS_MAX
         };
-        let mut writers = self.writes.search(&reads, is_no_crowd, cost, cost_max);
+        let mut writers = self.writes.search(&reads, &mut is_no_crowd, cost, cost_max);
+        writers.extend(self.added.search(&reads, &mut is_no_crowd, cost, cost_max));
+        writers.values_mut().for_each(|[nth, _]| *nth += added);
+        if let Some(keys) = &keys {
+            writers.extend(self.writes.search(keys, is_no_crowd, cost, cost_max));
+        }
         if *cost + RACE_COST * writers.len() > cost_max {
             return Err(Rejection::CostlyReads);
         }
@@ -124,6 +135,11 @@ impl Candidates {
         }
         let readers_max = cost_max.saturating_sub(*cost) / RACE_COST;
         let mut readers = self.reads.search(&writes, up_to(readers_max), cost, cost_max);
+        if let Some(keys) = &keys {
+            readers.extend(self.reads.search(keys, up_to(readers_max), cost, cost_max));
+        }
+        readers.iter_mut().for_each(|(&entry, [_, nth])| *nth += self.entries[entry].added);
+        readers.extend(self.added.search(&writes, up_to(readers_max), cost, cost_max));
         if *cost > cost_max || readers.len() > readers_max {
             return Err(Rejection::CostlyWrites);
         } else if writes.is_fence() {
@@ -144,6 +160,7 @@ impl Candidates {
             false => self.reads.insert(entry, reads),
         }
         self.writes.insert(entry, writes);
+        keys.into_iter().for_each(|keys| self.added.insert(entry, keys));
         let unsettled = share.transactions;
         let check = self.checks.entry(share.check);
         let check = check.or_insert(Check { expiry, unsettled, entries: Vec::new() });
@@ -210,6 +227,9 @@ impl Candidates {
             self.reads.remove(entry);
         }
         self.writes.remove(entry);
+        if self.entries[entry].added > 0 {
+            self.added.remove(entry);
+        }
         self.fences.remove(&entry);
         self.entries.remove(entry)
     }

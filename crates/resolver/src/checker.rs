@@ -29,6 +29,10 @@ pub struct Checker {
     lists: Lists,
     /// The writes that only probes see.
     unlisted: History,
+    /// The keys of bounded adds, which every read sees but that of another bounded add.
+    added: History,
+    /// Of the last of those. Most clusters have none.
+    newest_added: Version,
     window: Window,
 }
 
@@ -45,7 +49,8 @@ impl Checker {
             bytes: 0,
         };
         let lists = Lists::new(Settings::default().list_bytes_min);
-        Self { history: History::new(opening), lists, unlisted: History::new(opening), window }
+        let [history, unlisted, added] = [(); 3].map(|()| History::new(opening));
+        Self { history, lists, unlisted, added, newest_added: Version(0), window }
     }
 
     /// Keeps a transaction's writes as a list, unfiled, if they take this many bytes.
@@ -89,6 +94,8 @@ impl Checker {
         self.lists.forget_through(self.window.floor);
         self.unlisted.forget_through(self.window.floor);
         self.unlisted.hasten(evicted_bytes);
+        self.added.forget_through(self.window.floor);
+        self.added.hasten(evicted_bytes);
     }
 
     pub fn record(&mut self, version: Version, transactions: &[Footprint]) {
@@ -97,7 +104,12 @@ impl Checker {
         for transaction in transactions {
             bytes += self.record_writes(&transaction.writes, version);
             transaction.unlisted.iter().for_each(|write| self.unlisted.record(write, version));
+            for key in transaction.added.iter() {
+                self.added.record(key, version);
+                self.newest_added = version;
+            }
         }
+        bytes += self.added.take_growth();
         self.window
             .charge((bytes + self.unlisted.take_growth() + self.history.take_growth()) as u64);
     }
@@ -159,6 +171,18 @@ impl Checker {
         cost: &mut usize,
         cost_max: usize,
     ) -> Option<ConflictRange<'r>> {
+        let has_added = self.newest_added > version;
+        self.ordinary_conflict(reads, version, cost, cost_max)
+            .or_else(|| has_added.then(|| self.added.conflict(reads, version, cost, cost_max))?)
+    }
+
+    fn ordinary_conflict<'r>(
+        &mut self,
+        reads: &[ConflictRange<'r>],
+        version: Version,
+        cost: &mut usize,
+        cost_max: usize,
+    ) -> Option<ConflictRange<'r>> {
         let filed = self.history.conflict(reads, version, cost, cost_max);
         filed.or_else(|| self.lists.conflict(reads, version, cost, cost_max))
     }
@@ -177,6 +201,14 @@ impl Checker {
         }
         let (seen, reads, cost_max) =
             (read_version.min(seen_max), &transaction.reads, cost_max(*cost));
+        let mut added = transaction.added.iter();
+        if let Some(key) =
+            added.find_map(|key| self.ordinary_conflict(&[key], seen, cost, cost_max))
+        {
+            return Verdict::Conflict(key.to_key_range());
+        } else if *cost > cost_max {
+            return Verdict::TooOld;
+        }
         let are_many = reads.packed().len() >= self.lists.bytes_min / ORDERED_READS_DIVISOR;
         let mut check = |reads: &[ConflictRange]| match self.conflict(reads, seen, cost, cost_max) {
             Some(read) => Some(Verdict::Conflict(read.to_key_range())),

@@ -52,18 +52,15 @@ impl Validator {
         let (mut verdicts, mut cost) = (Verdicts { checked, ..Verdicts::default() }, 0);
         for (place, mut footprint) in share::decode(&request.share)? {
             footprint.stamp(first..end);
-            let read = |nth| footprint.reads.iter().nth(nth as usize).map(|it| it.to_key_range());
+            let reads = || footprint.added.iter().chain(footprint.reads.iter());
+            let read = |nth| reads().nth(nth as usize).map(|it| it.to_key_range());
+            let plain = footprint.plain();
             let cost_max = checker::cost_max(cost);
-            let verdict = match self.checker.judge(&footprint, checked, &mut cost) {
-                Verdict::Pass => {
-                    reserved_range(&footprint).map_or(Verdict::Pass, Verdict::Conflict)
-                }
-                refusal => refusal,
-            };
-            let (abort, contended) = match verdict {
+            let (abort, contended) = match self.checker.judge(&footprint, checked, &mut cost) {
                 Verdict::TooOld => (Some(Abort::TooOld), None),
-                Verdict::Conflict(range) => {
-                    (Some(reservations::abort_over(&range, &footprint)), Some(range))
+                Verdict::Conflict(range) => (Some(Abort::Conflict(range.clone())), Some(range)),
+                Verdict::Pass if let Some(range) = reserved_range(&plain) => {
+                    (Some(reservations::abort_over(&range, &plain)), Some(range))
                 }
                 Verdict::Pass => {
                     let (life, budget) = ([checked, expiry], (&mut cost, cost_max));
@@ -87,7 +84,7 @@ impl Validator {
                     }
                 }
             };
-            observe(&footprint, contended.as_ref());
+            observe(&plain, contended.as_ref());
             verdicts.aborts.extend(abort.map(|abort| (place, abort)));
         }
         Ok(verdicts)
@@ -96,9 +93,12 @@ impl Validator {
     /// Cuts come in their order. `on_commit` is shown each transaction that commits.
     pub fn apply(&mut self, cut: &Cut, mut on_commit: impl FnMut(&[Footprint])) {
         for (first, part) in &cut.parts {
-            let committed = self.candidates.settle(*first, part);
+            let mut committed = self.candidates.settle(*first, part);
             if !committed.is_empty() {
                 self.checker.record(first.version, &committed);
+                for adder in committed.iter_mut().filter(|it| !it.added.is_empty()) {
+                    *adder = adder.plain().into_owned();
+                }
                 on_commit(&committed);
             }
         }

@@ -26,6 +26,7 @@ mod pending;
 mod referee;
 mod resolvers;
 mod round;
+mod sums;
 
 use std::{
     cell::{Cell, RefCell},
@@ -37,6 +38,7 @@ use std::{
 use ledgerline_host::{
     Host,
     health::{Complainer, Laggards},
+    memory::Share,
     pacing::rounds,
 };
 use ledgerline_protocol::{
@@ -142,7 +144,8 @@ impl Sequencer {
             routing: Signal::new(routing),
             next_map: RefCell::default(),
             past_given_up: Cell::default(),
-            referee: Referee::new(host.settings.window_versions).into(),
+            referee: Referee::new(host.settings.window_versions, host.settings.memory(Share::Sums))
+                .into(),
             cuts: Signal::default(),
             next_cut: RefCell::default(),
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),

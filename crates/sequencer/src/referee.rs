@@ -7,6 +7,8 @@
 //! - If the reader was checked second, its order names the writer, whose outcome is here if it has one.
 //! - If the writer was, its order names the reader. Once the writer commits, the reader is *beaten*.
 //!
+//! A transaction that has lost no race must then fit its bounded adds into the [`Sums`].
+//!
 //! Verdicts hold for at most a window of versions, so nothing here is needed for longer.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,11 +17,13 @@ use ledgerline_protocol::{
     Version,
     messages::{
         resolver::{Candidate, CheckId, Race, ReadId, Side},
-        sequencer::{Conditions, Loss, Part},
+        sequencer::{Bounds, Conditions, Loss, Part},
     },
     routing::RoutingId,
 };
 use ledgerline_runtime::probe;
+
+use super::sums::Sums;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Referee {
@@ -30,6 +34,12 @@ pub struct Referee {
     beaten: BTreeMap<Candidate, ReadId>,
     /// When each entry of those two was made, oldest first.
     entries: VecDeque<(Version, Entry)>,
+    sums: Sums,
+}
+
+enum Condition<'a> {
+    Race(Race),
+    Bounds(&'a Bounds),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,9 +49,9 @@ enum Entry {
 }
 
 impl Referee {
-    pub fn new(window_versions: u64) -> Self {
+    pub fn new(window_versions: u64, sums_bytes_max: usize) -> Self {
         let (committed, beaten, entries) = Default::default();
-        Self { window_versions, committed, beaten, entries }
+        Self { window_versions, committed, beaten, entries, sums: Sums::new(sums_bytes_max) }
     }
 
     /// Whether a part may be decided at `version`, where the routing is `routing`.
@@ -78,14 +88,19 @@ impl Referee {
             losses.entry(loser.place).or_insert(Loss::Race(read));
         }
 
-        // All of a transaction's reads count before its writes do.
-        let mut races = Vec::from_iter(&conditions.races);
-        races.sort_by_key(|race| (race.place, race.side == Side::Writer));
-        for &Race { place, side, rival, read } in races {
+        for (place, condition) in in_order(conditions) {
             let commits = |place| part.commits(place) && !losses.contains_key(&place);
             if !commits(place) {
                 continue;
             }
+            let Race { side, rival, read, .. } = match condition {
+                Condition::Race(race) => race,
+                Condition::Bounds(Bounds { read_version, adds, .. }) => {
+                    let loss = self.sums.add(adds, *read_version, version).err();
+                    losses.extend(loss.map(|loss| (place, loss)));
+                    continue;
+                }
+            };
             let is_beside = rival.check == part.check && part.commits(rival.place);
             let rivals_version = match is_beside {
                 true => (rival.place < place && commits(rival.place)).then_some(version),
@@ -124,6 +139,7 @@ impl Referee {
     }
 
     fn forget_before(&mut self, version: Version) {
+        self.sums.forget_through(version);
         while let Some((_, entry)) = self.entries.pop_front_if(|(made, _)| *made < version) {
             match entry {
                 Entry::Beaten(loser) => _ = self.beaten.remove(&loser),
@@ -137,4 +153,17 @@ impl Referee {
             }
         }
     }
+}
+
+/// By place. All of a transaction's reads count before its bounds, and those before its writes.
+fn in_order(Conditions { races, bounds, .. }: &Conditions) -> Vec<(u16, Condition<'_>)> {
+    let races = races.iter().map(|race| (race.place, Condition::Race(*race)));
+    let mut all =
+        Vec::from_iter(races.chain(bounds.iter().map(|it| (it.place, Condition::Bounds(it)))));
+    all.sort_by_key(|(place, condition)| match condition {
+        Condition::Race(Race { side: Side::Reader { .. }, .. }) => (*place, 0),
+        Condition::Bounds(_) => (*place, 1),
+        Condition::Race(Race { side: Side::Writer, .. }) => (*place, 2),
+    });
+    all
 }

@@ -222,6 +222,7 @@ typedef enum {
   FDB_MUTATION_TYPE_BYTE_MIN = 16, // Keeps whichever sorts first.
   FDB_MUTATION_TYPE_BYTE_MAX = 17, // Keeps whichever sorts last.
   FDB_MUTATION_TYPE_COMPARE_AND_CLEAR = 20, // Clears the key if its value equals the operand.
+  FDB_MUTATION_TYPE_BOUNDED_ADD = 200, // Ledgerline's own. The operand is three signed 64-bit integers: an amount, the least result and the most. Beyond those, the commit fails with 6100.
 } FDBMutationType;
 
 typedef enum {

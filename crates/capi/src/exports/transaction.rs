@@ -13,7 +13,7 @@ use crate::{
     fork,
     future::FDBFuture,
     range::{Limits, RangeRead},
-    transaction::{FDBTransaction, Session},
+    transaction::{BOUNDED_ADD, FDBTransaction, Session},
 };
 
 /// The body of a function that returns nothing: the transaction remembers any error.
@@ -242,6 +242,9 @@ pub unsafe extern "C" fn fdb_transaction_atomic_op(
         deferring(tr, |tr| {
             use MutationKind::{Clear, ClearRange, Set};
             match operation.try_into().ok().and_then(MutationKind::from_byte) {
+                None if operation == BOUNDED_ADD => {
+                    tr.add_within(bytes(key, key_length)?, bytes(operand, operand_length)?)
+                }
                 None | Some(Set | Clear | ClearRange) => Err(Code::INVALID_MUTATION),
                 Some(kind) => {
                     tr.mutate(kind, bytes(key, key_length)?, bytes(operand, operand_length)?)

@@ -8,6 +8,7 @@ use ledgerline_client::MutationKind::{self, *};
 use crate::{
     options::{self, DatabaseOption, Options, Parameter, TransactionOption},
     range::STREAMING_MODES,
+    transaction::BOUNDED_ADD,
 };
 
 /// One enumeration.
@@ -54,10 +55,15 @@ pub fn all() -> Vec<Scope> {
         parameter: Parameter::Flag,
         description,
     };
-    let mutations = MUTATIONS.map(|(name, kind, description)| Entry {
-        parameter: Parameter::Bytes,
-        ..plain((name, kind as c_int, description))
-    });
+    let mutations = MUTATIONS.map(|(name, kind, description)| (name, kind as c_int, description));
+    let bounded_add = (
+        "BOUNDED_ADD",
+        BOUNDED_ADD,
+        "Ledgerline's own. The operand is three signed 64-bit integers: an amount, the least result and the most. Beyond those, the commit fails with 6100.",
+    );
+    let mutations = mutations.into_iter().chain([bounded_add]);
+    let mutations =
+        Vec::from_iter(mutations.map(|it| Entry { parameter: Parameter::Bytes, ..plain(it) }));
     let modes = STREAMING_MODES.map(|mode| plain((mode.name, mode.number, mode.description)));
     let conflict_ranges = [
         ("READ", 0, "As if the transaction had read the range."),
@@ -84,7 +90,7 @@ pub fn all() -> Vec<Scope> {
         ("DatabaseOption", "DB_OPTION", entries(&options::DATABASE, describe_for_database)),
         ("TransactionOption", "TR_OPTION", entries(&options::TRANSACTION, describe)),
         ("StreamingMode", "STREAMING_MODE", modes.into()),
-        ("MutationType", "MUTATION_TYPE", mutations.into()),
+        ("MutationType", "MUTATION_TYPE", mutations),
         ("ConflictRangeType", "CONFLICT_RANGE_TYPE", conflict_ranges.map(plain).into()),
         ("ErrorPredicate", "ERROR_PREDICATE", predicates.map(plain).into()),
     ];

@@ -239,6 +239,9 @@ fn rejection(abort: Abort) -> Rejection {
         // The attempt's own fence has overtaken it.
         Abort::Conflict(range) if range.begin >= KEYSPACE_END => Error::Interrupted.into(),
         Abort::Conflict(range) => Error::Conflict(Some(range)).into(),
+        Abort::BoundPassed => Error::BoundPassed.into(),
+        // No turn would help.
+        Abort::BoundInDoubt => Error::Conflict(None).into(),
         Abort::Locked => Error::Locked.into(),
         Abort::TooOld => Error::TooOld.into(),
         Abort::FutureVersion => Error::FutureVersion.into(),

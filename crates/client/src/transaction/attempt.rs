@@ -12,6 +12,7 @@ use ledgerline_runtime::provoke;
 use slab::Slab;
 
 use super::{
+    bounds::Bounds,
     overlay::{Effect, Overlay, StampedKeys},
     read_cache::ReadCache,
     spans::deduplicate,
@@ -25,6 +26,7 @@ use crate::{
 };
 
 const READ_BYTES_FIRST: usize = 256;
+const BOUNDED_LOSSES_MAX: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Attempt {
@@ -45,6 +47,7 @@ pub(super) struct Attempt {
     pub unfinished_reads: Slab<(KeyRange, Option<Box<Selectors>>)>,
     pub cache: ReadCache,
     pub writes: Writes,
+    pub bounds: Bounds,
     pub serials_taken: u64,
     /// The first bad write, or failed read or commit. The attempt cannot commit after it.
     pub spoiled_by: Option<Error>,
@@ -60,6 +63,8 @@ pub(super) enum Phase {
     Sealed {
         reads: ConflictRanges,
         writes: ConflictRanges,
+        /// As [`Bounds::keys`].
+        added: ConflictRanges,
         outcome: Option<Result<Option<Versionstamp>, Rejection>>,
     },
 }
@@ -192,7 +197,7 @@ impl Attempt {
     }
 
     pub fn bytes(&self) -> usize {
-        self.reads.len() + self.writes.bytes()
+        self.reads.len() + self.writes.bytes() + self.bounds.bytes()
     }
 
     /// Fails if the commit would be over `limit`. Only an attempt that seems so pays for finding
@@ -246,10 +251,16 @@ impl Attempt {
 
     /// What was read, and what was written.
     pub fn conflict_ranges(&self) -> [ConflictRanges; 2] {
-        match &self.phase {
-            Phase::Open => [self.reads.clone().finish(), self.writes.conflicts()],
-            Phase::Sealed { reads, writes, .. } => [reads.clone(), writes.clone()],
-        }
+        let (listed, added) = match &self.phase {
+            Phase::Open => (
+                [self.reads.clone().finish(), self.writes.conflicts()],
+                self.bounds.keys().collect(),
+            ),
+            Phase::Sealed { reads, writes, added, .. } => {
+                ([reads.clone(), writes.clone()], added.clone())
+            }
+        };
+        listed.map(|ranges| ranges.iter().chain(added.iter()).collect())
     }
 
     pub fn outcome(&self) -> Option<&Result<Option<Versionstamp>, Rejection>> {
@@ -276,15 +287,18 @@ impl Attempt {
 
     /// If the attempt lost a conflict over a range that it also wrote: that range, the others that
     /// it read and wrote, and its read version. Those that only read have no cause to take turns.
-    pub fn contested(&self) -> Option<(Vec<KeyRange>, Version)> {
-        let Phase::Sealed { reads, writes, outcome: Some(Err(rejection)) } = &self.phase else {
+    /// One write aborts all bounded adds to its key that are under way, so those take turns only once they keep losing.
+    pub fn contested(&self, losses: u32) -> Option<(Vec<KeyRange>, Version)> {
+        let Phase::Sealed { reads, writes, added, outcome: Some(Err(rejection)) } = &self.phase
+        else {
             return None;
         };
         let Error::Conflict(Some(range)) = &rejection.error else { return None };
         let lost = ConflictRange::between(&range.begin, &range.end)?;
         let version = self.read_version.as_ref()?.peek()?.ok()?;
+        let writes = writes.iter().chain(added.iter().filter(|_| losses > BOUNDED_LOSSES_MAX));
         let is_written =
-            |read: &ConflictRange<'_>| writes.iter().any(|write| write.intersects(*read));
+            |read: &ConflictRange<'_>| writes.clone().any(|write| write.intersects(*read));
         let others = reads.iter().filter(|&read| read != lost).take(AwaitTurn::RANGES_MAX - 1);
         let ranges = [lost].into_iter().chain(others.filter(is_written));
         is_written(&lost).then(|| (ranges.map(ConflictRange::to_key_range).collect(), version))

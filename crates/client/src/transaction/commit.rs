@@ -1,14 +1,8 @@
 //! The commit, and the futures that wait for it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    pin::pin,
-};
+use std::pin::pin;
 
-use futures::{
-    channel::oneshot,
-    future::{ready, try_join_all},
-};
+use futures::{channel::oneshot, future::ready};
 use ledgerline_protocol::{
     ConflictRanges, Mutations, limits::TRANSACTION_BYTES_MAX, messages::proxy::Commit,
 };
@@ -16,8 +10,9 @@ use ledgerline_protocol::{
 use super::{
     Transaction,
     attempt::{Attempt, Phase, UnarmedWatch, UnresolvedReads},
+    bounds::Bounds,
     overlay::Effect,
-    reads::{exact_reads, value_of},
+    reads::{exact_reads, stored_values},
     state::CallContext,
     writes::check_key,
 };
@@ -37,6 +32,7 @@ struct Sealed {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
+    bounds: Bounds,
     selectors: Option<Box<UnresolvedReads>>,
     watches: Vec<UnarmedWatch>,
 }
@@ -136,7 +132,10 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
     }
     let reads = attempt.take_reads();
     let (mutations, writes) = std::mem::take(&mut attempt.writes).finish();
-    attempt.phase = Phase::Sealed { reads: reads.clone(), writes: writes.clone(), outcome: None };
+    let bounds = std::mem::take(&mut attempt.bounds);
+    let added = bounds.keys().collect();
+    attempt.phase =
+        Phase::Sealed { reads: reads.clone(), writes: writes.clone(), added, outcome: None };
     if is_read_only && attempt.watches.is_empty() {
         conclude(attempt, Ok(None));
         return Ok(None);
@@ -151,6 +150,7 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
         reads,
         writes,
         mutations,
+        bounds,
         selectors,
         watches,
     }))
@@ -166,6 +166,7 @@ impl Sealed {
             mut reads,
             mut writes,
             mut mutations,
+            bounds,
             mut selectors,
             watches,
         } = self;
@@ -174,6 +175,10 @@ impl Sealed {
             .in_time(
                 "commit",
                 pin!(async {
+                    let bounded_adds = match bounds.is_empty() {
+                        true => Vec::new(),
+                        false => Box::pin(bounds.check(&context, &version)).await?,
+                    };
                     let read_version = version.clone().get().await?;
                     if !watches.is_empty() {
                         let values = Box::pin(watched_values(&context, &version, &watches));
@@ -214,6 +219,7 @@ impl Sealed {
                                 reads,
                                 writes,
                                 mutations,
+                                bounded_adds: bounded_adds.clone(),
                             }
                         };
                         match (context.cluster().commits.commit(build).await, spare) {
@@ -264,15 +270,9 @@ async fn watched_values(
     version: &ReadVersion,
     watches: &[UnarmedWatch],
 ) -> Result<Vec<Option<Value>>> {
-    // Each key is fetched once, however many watch it.
     let unsettled = watches.iter().filter(|it| !it.effect.as_ref().is_some_and(Effect::is_settled));
-    let keys = BTreeSet::from_iter(unsettled.map(|watch| &watch.key));
-    let fetches = context.with_attempt(|attempt| {
-        Vec::from_iter(
-            keys.iter().map(|key| value_of(context.clone(), attempt, version, key, None)),
-        )
-    });
-    let stored = BTreeMap::from_iter(keys.into_iter().zip(try_join_all(fetches?).await?));
+    let keys = Vec::from_iter(unsettled.map(|watch| &watch.key));
+    let stored = stored_values(context, version, keys).await?;
     let value = |UnarmedWatch { key, effect, .. }: &UnarmedWatch| {
         let stored = stored.get(key).cloned().flatten();
         effect.iter().fold(stored, |stored, effect| effect.over(stored))

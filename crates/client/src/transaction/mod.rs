@@ -6,6 +6,7 @@
 
 mod at_snapshot;
 mod attempt;
+mod bounds;
 mod claims;
 mod commit;
 mod cursor;
@@ -21,7 +22,7 @@ mod timesheet;
 mod waits;
 mod writes;
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, Mutation};
 use parking_lot::MutexGuard;
@@ -110,6 +111,15 @@ impl Transaction {
     /// Adds to a counter of eight little-endian bytes without reading it, so without conflicts.
     pub fn add(&self, key: impl AsRef<[u8]>, delta: i64) {
         self.atomic(MutationKind::Add, key, delta.to_le_bytes());
+    }
+
+    /// Like [`Self::add`], if the result is within `bounds`. Otherwise the commit fails with [`Error::BoundPassed`], and
+    /// nothing of the transaction takes effect. A missing key counts as 0.
+    ///
+    /// Bounded adds to one key do not conflict with each other. Any other write of the key conflicts with them.
+    pub fn add_within(&self, key: impl AsRef<[u8]>, delta: i64, bounds: RangeInclusive<i64>) {
+        let numbers = [delta, *bounds.start(), *bounds.end()];
+        self.change(|attempt, options| attempt.add_within(key.as_ref(), numbers, options));
     }
 
     /// Sets a key that will hold the commit's versionstamp. The last four bytes of `key` are not

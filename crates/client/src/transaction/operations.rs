@@ -71,6 +71,10 @@ impl Operations {
         Self { latest: (kind, operand), earlier, replayed: self.replayed.clone() }
     }
 
+    pub fn is_add_of(&self, operand: &[u8]) -> bool {
+        self.earlier.is_empty() && self.latest.0 == MutationKind::Add && self.latest.1 == operand
+    }
+
     pub fn over(&self, stored: Option<Value>) -> Option<Value> {
         let apply = |value: Option<Value>, (kind, operand): &Operation| {
             atomic::apply(*kind, value.as_deref(), operand).map(Value::from)

@@ -3,11 +3,14 @@
 //! A read conflicts with exactly the keys on which its result depended: not with those past the
 //! row that filled its page, and not with those that the transaction had set or cleared itself.
 
-use std::pin::pin;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    future::{Either, ready},
+    future::{Either, ready, try_join_all},
     stream::{self, BoxStream},
 };
 use ledgerline_protocol::{
@@ -250,7 +253,7 @@ impl Transaction {
 
 /// The value of `key` with the transaction's `effect` on it. If that takes a read from storage, it
 /// begins now.
-pub(super) fn value_of(
+fn value_of(
     context: CallContext,
     attempt: &Attempt,
     version: &ReadVersion,
@@ -281,6 +284,21 @@ pub(super) fn value_of(
         })?;
         Ok(apply(stored))
     })
+}
+
+/// For a commit. Each key is fetched once, however often it comes.
+pub(super) async fn stored_values<'a>(
+    context: &CallContext,
+    version: &ReadVersion,
+    keys: Vec<&'a Key>,
+) -> Result<BTreeMap<&'a Key, Option<Value>>> {
+    let keys = BTreeSet::from_iter(keys);
+    let fetches = context.with_attempt(|attempt| {
+        Vec::from_iter(
+            keys.iter().map(|key| value_of(context.clone(), attempt, version, key, None)),
+        )
+    });
+    Ok(keys.into_iter().zip(try_join_all(fetches?).await?).collect())
 }
 
 struct RangeRead {

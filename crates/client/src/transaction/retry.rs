@@ -52,7 +52,7 @@ impl Transaction {
         state.attempt.is_retry = true;
         state.attempt.stay_at(failed.source.clone());
         state.attempt_number += 1;
-        let Some((ranges, version)) = failed.contested() else {
+        let Some((ranges, version)) = failed.contested(state.retries.count) else {
             state.attempt.turn_wait =
                 failed.turn_wait.filter(|_| !matches!(rejection.error, Error::Conflict(_)));
             return Ok(delay);

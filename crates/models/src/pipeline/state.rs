@@ -145,7 +145,7 @@ impl State {
             version: Version(0),
             opening: Version(0),
             routing: Routing::first(0, Vec::new(), Version(0)),
-            referee: Referee::new(model.window_versions),
+            referee: Referee::new(model.window_versions, usize::MAX),
             cuts: Vec::new(),
             next_cut: Vec::new(),
             indexes: 0,
@@ -230,7 +230,7 @@ impl State {
                 (self.checks, self.cuts, *live) = Default::default();
                 self.resolvers = vec![Resolver::default(); NODES];
                 self.routing = Routing::first(self.version.0, self.map(model, 0), self.opening);
-                self.referee = Referee::new(model.window_versions);
+                self.referee = Referee::new(model.window_versions, usize::MAX);
             }
             Action::Probe(node, catch_up) => {
                 self.catch_up(node, catch_up);
@@ -364,7 +364,7 @@ impl State {
         (self.version, self.indexes) = (self.version.plus(versions), 0);
         self.cuts.push(Cut { version: self.version, parts: std::mem::take(&mut self.next_cut) });
         if model.has(Flaw::RefereeForgets) {
-            self.referee = Referee::new(model.window_versions);
+            self.referee = Referee::new(model.window_versions, usize::MAX);
         }
     }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitId, ConflictRanges, GenerationId, KeyRange, Mutations, Version, Versionstamp,
+    CommitId, ConflictRange, ConflictRanges, GenerationId, KeyRange, Mutations, Version,
+    Versionstamp,
+    bounded::BoundedAdd,
     early_reads::{Probes, Proof},
     tag::Tag,
 };
@@ -88,6 +90,15 @@ pub struct Commit {
     /// The ranges written. Versionstamped keys are added once they are known.
     pub writes: ConflictRanges,
     pub mutations: Mutations,
+    /// By key, in order. Their ordinary adds are among the mutations.
+    pub bounded_adds: Vec<BoundedAdd>,
+}
+
+impl Commit {
+    /// The keys of its bounded adds.
+    pub fn added(&self) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
+        self.bounded_adds.iter().map(|add| ConflictRange::Key(&add.key))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +123,9 @@ pub enum Abort {
     Invalid(String),
     /// The transaction writes keys that a restore has [locked](crate::locks).
     Locked,
+    /// These two are as in [`Loss`](super::sequencer::Loss).
+    BoundPassed,
+    BoundInDoubt,
 }
 
 /// Fences these attempts, and then says for each what became of it. Safe to repeat.

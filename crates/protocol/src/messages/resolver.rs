@@ -79,7 +79,7 @@ pub enum Side {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadId {
     pub seat: u16,
-    /// Among its reads in that seat's share.
+    /// Among its added keys and then its reads, in that seat's share.
     pub nth: u32,
 }
 
@@ -116,6 +116,8 @@ pub struct Footprint {
     pub stamped_bytes: usize,
     /// What it may change outside `writes`. That makes no conflict, but refutes early reads.
     pub unlisted: ConflictRanges,
+    /// The keys of its [bounded adds](crate::bounded). They count as read and written, except against another's.
+    pub added: ConflictRanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -165,12 +165,14 @@ impl Scoped for Commit {
     fn confine(self, rights: &Rights) -> Result<Self, String> {
         self.mutations.iter().try_for_each(|mutation| check_mutation(mutation, rights))?;
         self.reads.iter().try_for_each(|range| rights.check_read(range))?;
-        self.writes.iter().try_for_each(|range| rights.check_write(range))?;
+        let mut writes = self.writes.iter().chain(self.added());
+        writes.try_for_each(|range| rights.check_write(range))?;
+        drop(writes);
         Ok(self)
     }
 
     fn predates(&self, rights: &Rights) -> Option<CommitOutcome> {
-        let is_old = rights.start_after(self.read_version, self.reads.iter());
+        let is_old = rights.start_after(self.read_version, self.reads.iter().chain(self.added()));
         is_old.then_some(CommitOutcome::NotCommitted(Abort::TooOld))
     }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::resolver::{CheckId, Race, ReadId};
 use crate::{
     BatchId, GenerationId, Process, Version, Versionstamp,
+    bounded::{BoundedAdd, KeyDigest},
     routing::{Duty, Routing, RoutingId},
 };
 
@@ -66,6 +67,16 @@ pub struct Conditions {
     pub races: Vec<Race>,
     /// By place: the read versions that may lie in the future, or grow too old in that lifetime.
     pub read_versions: Vec<(u16, Version)>,
+    /// By place.
+    pub bounds: Vec<Bounds>,
+}
+
+/// One transaction's bounded adds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Bounds {
+    pub place: u16,
+    pub read_version: Version,
+    pub adds: Vec<BoundedAdd<KeyDigest>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +93,10 @@ pub enum Loss {
     Race(ReadId),
     TooOld,
     FutureVersion,
+    /// A bounded add does not fit here, and would not have at some earlier version after the read version.
+    BoundPassed,
+    /// A bounded add does not fit here, but no such version is known.
+    BoundInDoubt,
 }
 
 /// Why the order has put its part in no batch, and never will.
