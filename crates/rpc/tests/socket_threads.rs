@@ -206,6 +206,7 @@ async fn a_commit_counts_against_its_tenants_rate_only_once_it_is_opened() {
         reads,
         writes,
         mutations,
+        bounded_adds: Vec::new(),
     };
     let send = async {
         let peer = Rpc::new(runtime.clone(), CLUSTER).peer(&address);

@@ -84,6 +84,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         reads,
         writes,
         mutations,
+        bounded_adds: Vec::new(),
     });
     peer.call(&ResolveCommits {
         ordinal,

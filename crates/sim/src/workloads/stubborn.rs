@@ -29,6 +29,7 @@ pub async fn commit(worker: &Worker) {
             reads: Default::default(),
             writes: Default::default(),
             mutations,
+            bounded_adds: Vec::new(),
         };
         let proxy = rng.pick(&generation.proxies).address;
         database.rpc().call(&proxy, &commit).await.unwrap_or(CommitOutcome::Unknown)

@@ -179,6 +179,7 @@ async fn fill_links(
             reads: Default::default(),
             writes: Default::default(),
             mutations: std::iter::repeat_n(set, 5).collect(),
+            bounded_adds: Vec::new(),
         };
         commits.push(database.rpc().call(&own.nodes[0].address, &commit));
         cluster.sleep(SECOND / 1000).await;

@@ -149,6 +149,7 @@ fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
                 reads: keys[..reads].iter().map(|key| ConflictRange::Key(key)).collect(),
                 writes: Default::default(),
                 mutations: std::iter::repeat_n(set, writes).collect(),
+                bounded_adds: Vec::new(),
             };
             database.rpc().call(&generation.proxies[proxy].address, &commit)
         };
@@ -325,6 +326,7 @@ fn check_that_a_commit_passes_slow_proxies(scenario: Scenario, slow: usize) {
                 reads: Default::default(),
                 writes: Default::default(),
                 mutations: std::iter::repeat_n(set, values).collect(),
+                bounded_adds: Vec::new(),
             };
             database.rpc().call(&proxies[proxy].address, &commit)
         };

@@ -65,6 +65,7 @@ fn a_slow_proxy_keeps_its_loan_until_it_is_recalled_and_the_logs_then_drop_its_p
                 reads: Default::default(),
                 writes: Default::default(),
                 mutations: std::iter::repeat_n(set, 95).collect(),
+                bounded_adds: Vec::new(),
             };
             database.rpc().call(&proxies[proxy].address, &commit).await.unwrap()
         };
@@ -131,6 +132,7 @@ fn check_that_a_large_commit_passes_lesser_ones(
                 reads: Default::default(),
                 writes: Default::default(),
                 mutations: std::iter::repeat_n(set, values).collect(),
+                bounded_adds: Vec::new(),
             };
             writer.rpc().call(&proxy.address, &commit).await.unwrap();
         };

@@ -43,6 +43,7 @@ fn a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache
                     reads: Default::default(),
                     writes: Default::default(),
                     mutations: std::iter::repeat_n(set, values).collect(),
+                    bounded_adds: Vec::new(),
                 };
                 let outcome = database.rpc().call(&proxy().address, &commit).await.unwrap();
                 let CommitOutcome::Committed(stamp) = outcome else { panic!("{outcome:?}") };

@@ -56,6 +56,7 @@ impl Sender {
             reads: reads.iter().map(|key| ConflictRange::Key(key)).collect(),
             writes: [ConflictRange::Key(write)].into_iter().collect(),
             mutations: [Mutation::new(MutationKind::Set, write, b"")].into_iter().collect(),
+            bounded_adds: Vec::new(),
         };
         let began = self.cluster.timeline().now();
         let outcome = self.database.rpc().call(proxy, &commit).await.unwrap();

@@ -305,6 +305,7 @@ fn assert_blind_writers_keep(percent: u32, range: KeyRange) {
                 reads: own.into_iter().collect(),
                 writes: own.into_iter().collect(),
                 mutations: Mutations::default(),
+                bounded_adds: Vec::new(),
             };
             _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
         };
@@ -366,6 +367,7 @@ fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commit
                     reads: notes.into_iter().collect(),
                     writes: notes.into_iter().collect(),
                     mutations: Mutations::default(),
+                    bounded_adds: Vec::new(),
                 };
                 _ = database.rpc().call(proxy, &commit).await;
             }
@@ -541,6 +543,7 @@ fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
                     reads: own.into_iter().collect(),
                     writes: own.into_iter().collect(),
                     mutations: Mutations::default(),
+                    bounded_adds: Vec::new(),
                 };
                 _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
             }
@@ -794,6 +797,7 @@ fn assert_refusals_at_most(per_thousand: usize, written: [&'static str; 2]) {
                     reads: own.into_iter().collect(),
                     writes: own.into_iter().collect(),
                     mutations: Mutations::default(),
+                    bounded_adds: Vec::new(),
                 };
                 _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
             }
@@ -960,6 +964,7 @@ fn assert_user_commits_beside_oldest_claims(keys: &'static [&str], claims: usize
                 reads: hot.into_iter().collect(),
                 writes: hot.into_iter().collect(),
                 mutations: Mutations::default(),
+                bounded_adds: Vec::new(),
             };
             _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
         };
