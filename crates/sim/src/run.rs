@@ -41,7 +41,7 @@ pub struct Report {
 pub fn scenario_of(seed: u64) -> Scenario {
     let rng = SimRng::new(seed);
     let scenario = Scenario::draw(&rng.fork());
-    Scenario { mistake: Mistake::draw(&rng.fork()), ..scenario }
+    Scenario { mistake: Mistake::draw(&rng.fork()), ..scenario }.with_bounded_adds(&rng, 0.25)
 }
 
 pub fn run_seed(seed: u64) -> Report {
@@ -55,7 +55,12 @@ pub fn run_seed_with_mistake(seed: u64, mistake: Mistake) -> Report {
 
 /// The seed's scenario, with [wider](crate::faults) faults, hardware and loads.
 pub fn wide_scenario_of(seed: u64) -> Scenario {
-    Scenario::draw_wide(&SimRng::new(seed).fork())
+    drawn(seed, Scenario::draw_wide, 0.25)
+}
+
+fn drawn(seed: u64, draw: fn(&SimRng) -> Scenario, bounded_chance: f64) -> Scenario {
+    let rng = SimRng::new(seed);
+    draw(&rng.fork()).with_bounded_adds(&rng, bounded_chance)
 }
 
 /// If the seed's scenario has a twin with read errors, and its own run passes, this plays that too.
@@ -73,12 +78,12 @@ pub fn run_wide_seed(seed: u64) -> Report {
 
 /// A busy pipeline with an order team, where commits are durable in parts before they are filed.
 pub fn run_ordered_seed(seed: u64) -> Report {
-    run(seed, Scenario::draw_ordered(&SimRng::new(seed).fork()), story::tell)
+    run(seed, drawn(seed, Scenario::draw_ordered, 0.4), story::tell)
 }
 
 /// A busy pipeline of many parts, where transactions race and payloads are ordered in parts.
 pub fn run_contended_seed(seed: u64) -> Report {
-    run(seed, Scenario::draw_contended(&SimRng::new(seed).fork()), story::tell)
+    run(seed, drawn(seed, Scenario::draw_contended, 0.5), story::tell)
 }
 
 pub fn run(

@@ -8,7 +8,7 @@ use ledgerline_server::Settings;
 use crate::{
     faults::FaultMix,
     mistakes::Mistake,
-    workloads::{Mix, Workload},
+    workloads::{Mix, Stock, Workload},
     world::{CpuCosts, Latency, Scheduling, SimRng},
 };
 
@@ -198,6 +198,13 @@ impl Scenario {
             this.clients.push(vec![Workload::Totals, Workload::Operations(Mix::draw(rng))]);
             this.paced_for(transactions)
         })
+    }
+
+    /// With this `chance`, each client gets one more worker, and all of those make bounded adds to the same keys.
+    pub fn with_bounded_adds(mut self, rng: &SimRng, chance: f64) -> Self {
+        let workload = rng.chance(chance).then(|| Workload::Bounded(Stock::draw(rng)));
+        self.clients.iter_mut().for_each(|workers| workers.extend(workload.clone()));
+        self
     }
 
     fn paced_for(self, transactions: f64) -> Self {

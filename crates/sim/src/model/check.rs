@@ -4,7 +4,9 @@ use ledgerline_protocol::{Key, KeyRange, Version, Versionstamp, key_after};
 use ledgerline_runtime::probe;
 
 use super::{
-    History, LEDGER, MODELLED, Query, Row, Snapshots, Write, difference,
+    History, LEDGER, MODELLED, Query, Row, Snapshots, Write,
+    bounds::{Refusals, fits},
+    difference,
     history::{Attempt, Outcome, Step},
     show,
     store::{Store, Undo},
@@ -90,16 +92,24 @@ fn replay(attempts: &[Attempt], commits: &[Commit]) -> Result<Store, String> {
     let mut readers = readers.into_iter().peekable();
     let mut store = Store::default();
     let mut last_changes = BTreeMap::new();
+    let (mut refusals, mut version) = (Refusals::of(attempts), Version(0));
     for commit in commits {
+        if std::mem::replace(&mut version, commit.stamp.version) < version {
+            refusals.check_until(version, &mut store)?;
+        }
         while let Some((_, reader)) = readers.next_if(|(at, _)| *at < commit.stamp.version) {
             check_reads(reader, &mut store)?;
         }
         check_isolation(commit, &last_changes)?;
+        if !fits(commit.attempt, &mut store) {
+            return Err(format!("P3: {} passed a bound at {:?}", commit.attempt, commit.stamp));
+        }
         let mut changed = Undo::new();
         writes(commit).iter().for_each(|(stamp, write)| store.apply(write, *stamp, &mut changed));
         last_changes.extend(changed.into_iter().map(|(key, _)| (key, commit)));
     }
     readers.try_for_each(|(_, reader)| check_reads(reader, &mut store))?;
+    refusals.check_until(Version(u64::MAX), &mut store)?;
     Ok(store)
 }
 

@@ -25,6 +25,8 @@ pub(super) struct Attempt {
     pub has_asked_for_version: bool,
     pub steps: Vec<Step>,
     pub outcome: Outcome,
+    /// If it was told that: its read version, and the number of the first attempt to begin afterwards.
+    pub bound_passed: Option<(Version, usize)>,
 }
 
 pub(super) enum Step {

@@ -8,12 +8,14 @@
 //!
 //! - P2: each read with the snapshot at its read version, plus the attempt's own writes;
 //! - P3: each commit's reads with what changed between its read version and its commit;
+//! - each bounded add, and each refusal of one, with its bounds;
 //! - P4: the ledger with what clients were told;
 //! - P1: the final contents with the model's, and the ledger with every acknowledgement.
 //!
 //! That the order agrees with real time is checked as answers arrive, by the [`Recorder`].
 
 mod arithmetic;
+mod bounds;
 mod check;
 mod history;
 mod recorder;

@@ -1,7 +1,7 @@
 use std::{cell::RefCell, time::Duration};
 
 use futures::TryStreamExt;
-use ledgerline_client::{Database, ErrorKind, Prefetch, Result, Scan, Transaction};
+use ledgerline_client::{Database, Error, ErrorKind, Prefetch, Result, Scan, Transaction};
 use ledgerline_protocol::{
     Key, KeyRange, Mutation, MutationKind, Mutations, Value, Version, Versionstamp,
     messages::proxy::CommitOutcome,
@@ -44,11 +44,19 @@ impl History {
                 Ok(result)
             }
         };
+        let seen = self.version_seen();
         let result = database.run(attempt).await;
         match (latest.into_inner(), &result) {
             (Some(last), Ok(_)) => self.on_committed(last.number, last.transaction.committed()),
             (Some(last), Err(error)) if error.kind() != ErrorKind::Unknown => {
-                self.on_refused(last.number)
+                self.on_refused(last.number);
+                if *error == Error::BoundPassed {
+                    let first = last.transaction.known_read_version().unwrap_or(seen);
+                    let next = self.0.borrow().attempts.len();
+                    last.with_attempt(|attempt| {
+                        attempt.bound_passed = Some((first.max(seen), next))
+                    });
+                }
             }
             _ => {}
         }
@@ -189,6 +197,9 @@ impl Recorder {
             Write::Clear(key) => transaction.clear(key),
             Write::ClearRange(range) => transaction.clear_range(&range.begin, &range.end),
             Write::Add(key, delta) => transaction.add(key, *delta),
+            Write::AddWithin(key, delta, bounds) => {
+                transaction.add_within(key, *delta, bounds.clone())
+            }
             Write::Arithmetic(operation, key, operand) => {
                 transaction.atomic(kind_of(*operation), key, operand);
             }

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use bytes::Bytes;
 use ledgerline_protocol::{Key, KeyRange, Value, Versionstamp, limits::VALUE_BYTES_MAX};
@@ -11,6 +11,7 @@ pub enum Write {
     Clear(Key),
     ClearRange(KeyRange),
     Add(Key, i64),
+    AddWithin(Key, i64, RangeInclusive<i64>),
     Arithmetic(Arithmetic, Key, Value),
     Append(Key, Value),
     ByteMin(Key, Value),
@@ -33,6 +34,7 @@ impl Write {
             Self::ClearRange(range) => range.contains(key),
             // This leaves no doubt about some values, but a client is not expected to notice.
             Self::Add(..)
+            | Self::AddWithin(..)
             | Self::Arithmetic(..)
             | Self::Append(..)
             | Self::ByteMin(..)
@@ -59,6 +61,10 @@ impl Store {
         }
     }
 
+    pub fn number(&self, key: &Key) -> i64 {
+        self.0.get(key).map_or(0, |value| Write::number(value))
+    }
+
     /// Notes in `undo` each key whose value changes.
     pub fn apply(&mut self, write: &Write, stamp: Versionstamp, undo: &mut Undo) {
         let old = |key: &Key| self.0.get(key).cloned().unwrap_or_default();
@@ -71,7 +77,7 @@ impl Store {
             Write::Set(key, value) => (key, Some(value.clone())),
             Write::Clear(key) => (key, None),
             Write::Stamp(key) => (key, Some(Bytes::copy_from_slice(&stamp.to_bytes()))),
-            Write::Add(key, delta) => {
+            Write::Add(key, delta) | Write::AddWithin(key, delta, _) => {
                 let sum = Write::number(&old(key)).wrapping_add(*delta);
                 (key, Some(Bytes::copy_from_slice(&sum.to_le_bytes())))
             }

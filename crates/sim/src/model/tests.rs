@@ -73,3 +73,27 @@ fn outcomes_must_match_the_ledger() {
     assert_eq!(writer(committed(20), &[], "first"), "P1");
     assert_eq!(writer(committed(20), &[20], "first"), "P1");
 }
+
+/// The key is missing, and from version 10 has a number far above 1.
+#[test]
+fn a_bounded_add_must_fit_where_it_commits_and_be_refused_only_where_it_did_not() {
+    let add = |least| vec![Step::Write(Write::AddWithin(KEY.into(), 0, least..=least + 1))];
+    assert_eq!(verdict((9, add(0), committed(20)), &[20], "first\0\0\0"), "P3");
+    let first = Write::number(b"first");
+    assert_eq!(verdict((10, add(first), committed(20)), &[20], "first\0\0\0"), "ok");
+
+    let is_true = |least, [read_version, next_read_version]: [u64; 2]| {
+        let bound_passed = Some((Version(read_version), 2));
+        let (read_version, has_asked_for_version) = (Some(Version(next_read_version)), true);
+        let history = History::default();
+        history.0.borrow_mut().attempts = vec![
+            Attempt { steps: vec![set("first")], outcome: committed(10), ..Attempt::default() },
+            Attempt { number: 1, steps: add(least), bound_passed, ..Attempt::default() },
+            Attempt { number: 2, read_version, has_asked_for_version, ..Attempt::default() },
+        ];
+        let entry = [&LEDGER.begin[..], &stamp(10).to_bytes()].concat();
+        check(&history, &[(entry.into(), "0".into()), (KEY.into(), "first".into())]).is_ok()
+    };
+    assert!(is_true(0, [5, 10]) && is_true(first, [9, 30]));
+    assert!(!is_true(0, [5, 9]) && !is_true(first, [10, 30]));
+}

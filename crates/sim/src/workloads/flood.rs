@@ -12,7 +12,5 @@ pub async fn flood(worker: &Worker, counters: usize) {
     let options = Options { priority, ..Options::default() };
     let transactions = rng.magnitude(10.0, 150.0) as u32;
     join_all((0..transactions).map(|_| increments::increment(worker, counters, options))).await;
-    // On average it does little more than any other worker, which keeps runs cheap.
-    let rest = worker.cluster.sleep(worker.cluster.scenario.pace * transactions / 2);
-    ledgerline_runtime::race(rest, worker.closing.wait_until(|&closing| closing)).await;
+    worker.rest_after(transactions).await;
 }

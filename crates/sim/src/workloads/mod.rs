@@ -2,6 +2,7 @@
 
 mod archive;
 mod ascending;
+mod bounded;
 mod bulk;
 mod drain;
 mod early_reads;
@@ -27,7 +28,7 @@ use ledgerline_workloads::{
     quillbox::{Quillbox, Shape},
 };
 
-pub use self::operations::Mix;
+pub use self::{bounded::Stock, operations::Mix};
 use crate::{
     cluster::Cluster,
     model::{History, Recorder},
@@ -60,6 +61,7 @@ pub enum Workload {
     Drain,
     /// Blind additions that are never overwritten.
     Totals,
+    Bounded(Stock),
     /// Writes in key order.
     Ascending,
     Watches,
@@ -133,6 +135,7 @@ impl Workload {
                 Self::Drain => drain::read_behind_a_consumer(&worker).await,
                 Self::Archive => archive::browse(&worker).await,
                 Self::Totals => totals::add_to_all(&worker).await,
+                Self::Bounded(stock) => bounded::burst(&worker, stock).await,
                 Self::Ascending => ascending::append(&worker).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Stubborn => stubborn::commit(&worker).await,
@@ -168,9 +171,25 @@ impl Worker {
         !self.closing.get()
     }
 
+    /// So that on average it does little more than any other worker, which keeps runs cheap.
+    async fn rest_after(&self, transactions: u32) {
+        let rest = self.cluster.sleep(self.cluster.scenario.pace * transactions / 2);
+        race(rest, self.closing.wait_until(|&closing| closing)).await;
+    }
+
     /// Runs a recorded transaction. `None` if it failed in a way that faults and `options` excuse.
     async fn transact<T>(
         &self,
+        options: Options,
+        body: impl AsyncFn(Recorder) -> Result<T>,
+    ) -> Option<T> {
+        self.transact_or(None, options, body).await
+    }
+
+    /// Likewise, or with the `expected` error.
+    async fn transact_or<T>(
+        &self,
+        expected: Option<Error>,
         options: Options,
         body: impl AsyncFn(Recorder) -> Result<T>,
     ) -> Option<T> {
@@ -178,6 +197,7 @@ impl Worker {
         let excused = |error: &Error| match error {
             Error::TimedOut | Error::CommitTimedOut => options.timeout.is_some(),
             Error::CommitForgotten => true,
+            _ if expected.as_ref() == Some(error) => true,
             _ => error.kind() == ErrorKind::NotCommitted && options.retry_limit.is_some(),
         };
         let result = self.history.run(&database, self.cluster.timeline(), body).await;
