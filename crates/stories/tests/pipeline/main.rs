@@ -1,5 +1,6 @@
 //! The commit pipeline under large commits, hot keys and overload.
 
+mod bounded_adds;
 mod deferred_keys;
 mod growing_front;
 mod large_commits;
