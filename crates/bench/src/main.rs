@@ -9,6 +9,7 @@
 //! client on loopback (see [`job`]), with the nodes of `LEDGERLINE_PROGRAM` if that is set.
 #![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
 
+mod bounded;
 mod clients;
 mod crowd;
 mod failover;
@@ -56,6 +57,8 @@ enum Scenario {
     Failover(failover::Arguments),
     /// A hot counter or index page, in closed and open loop
     Hot(hot::Arguments),
+    /// Bounded adds to one key: with plenty left, selling out, and at the bound
+    Bounded(bounded::Arguments),
     /// What a hot counter costs with atomic add [5 nodes, 10s]
     Add(Scale),
     /// Nodes that get little of a processor: one or all, steadily or in spells [5 nodes, 20s]
@@ -176,6 +179,7 @@ async fn run(scenario: Scenario) -> Result<()> {
         RealConditions(arguments) => real_conditions::run(arguments).await,
         Failover(arguments) => failover::run(arguments).await,
         Hot(arguments) => hot::run(arguments).await,
+        Bounded(arguments) => bounded::run(arguments).await,
         Add(it) => hot::atomic_add(it.nodes(5), it.length(10)).await,
         Starvation(it) => {
             let cases = it.cases.filter();

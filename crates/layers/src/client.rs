@@ -1,6 +1,6 @@
 //! The Rust client as a [`Store`]. Its transactions can be handed to any layer as they are.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_client::{self as client, Database, KeyRange, Version};
@@ -102,6 +102,10 @@ impl Transaction for client::Transaction {
 
     fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
         self.without_write_conflicts().add(key, amount);
+    }
+
+    fn add_within(&self, key: Vec<u8>, amount: i64, bounds: RangeInclusive<i64>) {
+        self.add_within(key, amount, bounds);
     }
 
     fn add_to_total(&self, key: Vec<u8>, amount: i128) {

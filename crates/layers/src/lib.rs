@@ -1,5 +1,5 @@
 //! Data models built on transactions alone: [`mod@tuple`]s and subspaces, a [`records`] store with
-//! indexes and a change log, a [`queue`], leased [`jobs`], and [`blobs`].
+//! indexes and a change log, a [`queue`], leased [`jobs`], a [`counter`] with bounds, and [`blobs`].
 //!
 //! A layer only reads and writes through the transaction that it is given, so any number of
 //! layers, and the application's own keys, can change together atomically. The exceptions are the
@@ -8,6 +8,7 @@
 mod any_value;
 pub mod blobs;
 mod client;
+pub mod counter;
 mod elements;
 pub mod jobs;
 pub mod memory;

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -73,6 +74,8 @@ struct Attempt {
     unseen: Vec<usize>,
     /// The places of the writes that make nobody conflict.
     without_conflict: Vec<usize>,
+    /// The place of each bounded add, its amount and its bounds.
+    bounds: Vec<(usize, i64, RangeInclusive<i64>)>,
     write_conflicts: Vec<Bytes>,
     serials_taken: u64,
 }
@@ -122,6 +125,17 @@ impl History {
     fn changed_since(&self, range: &KeyRange, since: Version) -> bool {
         let mut keys = self.conflicts.range(range.begin.clone()..range.end.clone());
         keys.any(|(_, version)| *version > since)
+    }
+
+    /// Whether all of the attempt's bounded adds fit, if it commits next.
+    fn has_room_for(&self, Attempt { writes, bounds, .. }: &Attempt) -> bool {
+        bounds.iter().all(|(place, amount, bounds)| {
+            let mut rows = self.rows(&extent(&writes[*place]), self.version);
+            let earlier = writes[..*place].iter().map(|it| stamped(it, self.version.plus(1)));
+            earlier.for_each(|write| overlay(&mut rows, &write));
+            let value = atomic::number(rows.get(&writes[*place].1).map(|it| &it[..]));
+            value.checked_add(*amount).is_some_and(|sum| bounds.contains(&sum))
+        })
     }
 
     fn touch(&mut self, key: &Bytes) {
@@ -300,6 +314,12 @@ impl Transaction for MemoryTransaction {
         attempt.writes.push((MutationKind::Add, key.into(), amount.to_le_bytes().to_vec().into()));
     }
 
+    fn add_within(&self, key: Vec<u8>, amount: i64, bounds: RangeInclusive<i64>) {
+        let attempt = &mut *self.attempt.lock();
+        attempt.bounds.push((attempt.writes.len(), amount, bounds));
+        attempt.writes.push((MutationKind::Add, key.into(), amount.to_le_bytes().to_vec().into()));
+    }
+
     fn add_to_total(&self, key: Vec<u8>, amount: i128) {
         self.write(MutationKind::Add, key.clone(), amount.to_le_bytes().to_vec());
         self.write(MutationKind::CompareAndClear, key, vec![0; 16]);
@@ -358,6 +378,8 @@ impl Transaction for MemoryTransaction {
         let conflict = attempt.reads.iter().any(|read| history.changed_since(read, read_version));
         if conflict && fault != Some(ConflictsIgnored) {
             return failure(1020, "conflict", true);
+        } else if !history.has_room_for(&attempt) {
+            return Err(ClientError::BoundPassed.into());
         }
         if fault == Some(SeenLate) {
             history.stale_version = Some(history.version);

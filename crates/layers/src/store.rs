@@ -2,7 +2,7 @@
 //! implementation that matters; the traits exist so that the same code can be measured on other
 //! stores and tested in memory.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_client::ErrorKind;
@@ -53,7 +53,7 @@ impl Error {
     pub fn may_have_committed(&self) -> bool {
         match self {
             Self::Client(error) => error.kind() == ErrorKind::Unknown,
-            Self::Foreign { not_committed, .. } => !not_committed,
+            Self::Foreign { not_committed, .. } => !not_committed && !self.is_bound_passed(),
             Self::Inconsistent(_)
             | Self::Refused(_)
             | Self::IndexNotBuilt { .. }
@@ -70,6 +70,11 @@ impl Error {
             Self::Foreign { code, .. } => Some(*code),
             _ => None,
         }
+    }
+
+    /// Whether a commit was refused, since a bounded add would have passed its bound.
+    pub fn is_bound_passed(&self) -> bool {
+        self.code() == Some(ledgerline_client::Error::BoundPassed.code())
     }
 
     pub(crate) fn is_unreadable(&self) -> bool {
@@ -239,6 +244,8 @@ pub trait Transaction {
     fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
         self.add(key, amount);
     }
+    /// Like [`Self::add`], and the commit [fails](Error::is_bound_passed) unless the result is within `bounds`.
+    fn add_within(&self, key: Vec<u8>, amount: i64, bounds: RangeInclusive<i64>);
     /// Adds to a sixteen-byte little-endian integer, without reading it, and clears the key if that leaves zero.
     fn add_to_total(&self, key: Vec<u8>, amount: i128);
     /// Sets an eight-byte little-endian integer, unless it is lower already.

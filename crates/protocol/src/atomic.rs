@@ -46,6 +46,12 @@ pub fn keeps(kind: MutationKind, old: &[u8], operand: &[u8]) -> bool {
     }
 }
 
+/// A value as an add of eight bytes takes it.
+pub fn number(value: Option<&[u8]>) -> i64 {
+    let value = value.unwrap_or_default();
+    i64::from_le_bytes(std::array::from_fn(|at| value.get(at).copied().unwrap_or(0)))
+}
+
 fn add(old: impl Iterator<Item = u8>, operand: &[u8]) -> Vec<u8> {
     let mut carry = 0;
     let digit = |(a, &b): (u8, &u8)| {

@@ -1,4 +1,4 @@
-"""Ledgerline's client and layers: transactions, records with indexes, queues, jobs, blobs and feeds.
+"""Ledgerline's client and layers: transactions, records with indexes, queues, jobs, counters, blobs and feeds.
 
 Importing it also gives FoundationDB's binding, `fdb`, the C library that it needs to reach Ledgerline.
 """
@@ -11,6 +11,7 @@ from ._native import (
     Blob,
     BlobStore,
     ChangeFeed,
+    Counter,
     Database,
     Index,
     JobQueue,
@@ -28,6 +29,7 @@ from ._native import (
     unpack,
 )
 from .errors import (
+    BoundPassed,
     Duplicate,
     Error,
     Inconsistent,
@@ -55,9 +57,11 @@ __version__ = VERSION
 __all__ = [
     "Blob",
     "BlobStore",
+    "BoundPassed",
     "ChangeFeed",
     "ChangedRecord",
     "Changes",
+    "Counter",
     "Database",
     "Duplicate",
     "Error",

@@ -79,8 +79,11 @@ class Transaction:
     def add(self, key: bytes, amount: int) -> None:
         """Adds to a counter of eight little-endian bytes, without reading it."""
 
+    def add_within(self, key: bytes, amount: int, least: int, most: int) -> None:
+        """Likewise, and the commit raises `BoundPassed` unless the result is within the bounds."""
+
     def atomic(self, kind: int, key: bytes, operand: bytes) -> None:
-        """Any atomic operation, by its number in the C API."""
+        """Any of FoundationDB's atomic operations, by its number in the C API."""
 
     def watch(self, key: bytes) -> Watch:
         """Return it from the body, and then wait."""
@@ -200,6 +203,20 @@ class RecordFeed(Generic[_R]):
     def __new__(cls, db: Database, prefix: _Prefix, schema: Schema[_R], *, depth: int, after: str) -> Self: ...
     def __iter__(self) -> Self: ...
     def __next__(self) -> RecordChanges[_R]: ...
+
+@final
+class Counter:
+    """A quota, stock or balance. It begins at 0, and its changes do not conflict with each other."""
+
+    def __new__(cls, prefix: _Prefix, *, least: int | None = None, most: int | None = None) -> Self: ...
+    def add(self, tx: _Scope, amount: int) -> None:
+        """The commit raises `BoundPassed` if this would raise it above `most`, or lower it below `least`."""
+
+    def peek(self, tx: _Scope) -> int:
+        """Its value, without conflicting with anybody."""
+
+    def get(self, tx: _Scope) -> int: ...
+    def set(self, tx: _Scope, value: int) -> None: ...
 
 @final
 class Queue:

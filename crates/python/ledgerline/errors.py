@@ -9,7 +9,7 @@ class Error(Exception):
 
 
 class StoreError(Error):
-    """An error of the store's, with FoundationDB's `code`. Unless it is a subclass, retrying cannot help."""
+    """An error of the store's, with FoundationDB's `code`. Unless it is `NotCommitted`, `run` does not retry."""
 
     def __init__(self, message: str, code: int) -> None:
         super().__init__(message, code)
@@ -22,6 +22,10 @@ class NotCommitted(StoreError):
 
 class OutcomeUnknown(StoreError):
     """The transaction may have taken effect, once. Repeat it only if that is harmless."""
+
+
+class BoundPassed(StoreError):
+    """A bounded add would have passed its bound, so the transaction took no effect. It is not retried."""
 
 
 class Refused(Error):

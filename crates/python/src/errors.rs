@@ -9,6 +9,7 @@ use pyo3::{import_exception, prelude::*};
 import_exception!(ledgerline.errors, StoreError);
 import_exception!(ledgerline.errors, NotCommitted);
 import_exception!(ledgerline.errors, OutcomeUnknown);
+import_exception!(ledgerline.errors, BoundPassed);
 import_exception!(ledgerline.errors, Refused);
 import_exception!(ledgerline.errors, Inconsistent);
 import_exception!(ledgerline.errors, Duplicate);
@@ -54,6 +55,9 @@ impl From<Failure> for PyErr {
         };
         let message = error.to_string();
         match error {
+            Error::Client(error @ client::Error::BoundPassed) => {
+                BoundPassed::new_err((message, error.code()))
+            }
             Error::Client(error) => match error.kind() {
                 ErrorKind::NotCommitted => NotCommitted::new_err((message, error.code())),
                 ErrorKind::Unknown => OutcomeUnknown::new_err((message, error.code())),

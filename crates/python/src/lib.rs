@@ -7,6 +7,7 @@
 mod arguments;
 mod blobs;
 mod connection;
+mod counter;
 mod database;
 mod errors;
 mod feeds;
@@ -36,6 +37,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         blobs::{Blob, BlobStore, Download, Upload},
+        counter::Counter,
         database::{Database, open},
         feeds::{ChangeFeed, RecordFeed},
         index::{Index, Query},

@@ -173,6 +173,10 @@ impl Transaction {
         self.write(|tx| tx.add(key, amount))
     }
 
+    fn add_within(&self, key: PyBackedBytes, amount: i64, least: i64, most: i64) -> Result<()> {
+        self.write(|tx| tx.add_within(key, amount, least..=most))
+    }
+
     fn atomic(&self, kind: u8, key: PyBackedBytes, operand: PyBackedBytes) -> Result<()> {
         let unknown = || PyValueError::new_err(format!("no mutation has the type {kind}"));
         let kind = MutationKind::from_byte(kind).ok_or_else(unknown)?;

@@ -1,9 +1,10 @@
-"""Queues, jobs and blobs."""
+"""Queues, counters, jobs and blobs."""
 
 import io
 import random
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import ledgerline as ll
 from common import Case, db
@@ -32,6 +33,28 @@ class Queues(Case):
         queue.push(db, b"a", b"b", b"c")
         self.assertEqual((queue.peek(db, 2), queue.pop(db)), ([b"a", b"b"], b"a"))
         self.assertEqual({queue.pop(db, among=8) for _ in range(3)}, {b"b", b"c", None})
+
+
+class Counters(Case):
+    def test_racing_threads_get_exactly_the_quota(self) -> None:
+        used, queue = ll.Counter((self.name, "used"), least=0, most=25), ll.Queue((self.name, "queue"))
+
+        def is_granted(_: int) -> bool:
+            try:
+                db.run(lambda tx: (queue.push(tx, b""), used.add(tx, 1)))
+            except ll.BoundPassed as error:
+                self.assertEqual(error.code, 6100)
+                return False
+            return True
+
+        with ThreadPoolExecutor(8) as pool:
+            self.assertEqual(sum(pool.map(is_granted, range(60))), 25)
+        self.assertEqual((used.peek(db), len(queue.peek(db, 100))), (25, 25))
+
+    def test_a_bounded_add_sees_the_writes_before_it(self) -> None:
+        key = self.name.encode()
+        db.run(lambda tx: (tx.add(key, 3), tx.add_within(key, -3, 0, 9)))
+        self.assertRaises(ll.BoundPassed, db.run, lambda tx: tx.add_within(key, -1, 0, 9))
 
 
 class Jobs(Case):

@@ -13,6 +13,7 @@ pub mod hot;
 pub mod large;
 pub mod mix;
 pub mod quillbox;
+pub mod stock;
 mod trace;
 mod worker;
 mod workload;

@@ -248,6 +248,10 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         self.inner.add_without_conflict(key, amount);
     }
 
+    fn add_within(&self, key: Vec<u8>, amount: i64, bounds: std::ops::RangeInclusive<i64>) {
+        self.inner.add_within(key, amount, bounds);
+    }
+
     fn add_to_total(&self, key: Vec<u8>, amount: i128) {
         self.inner.add_to_total(key, amount);
     }

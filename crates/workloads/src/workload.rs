@@ -159,9 +159,13 @@ impl Tally {
         self.acknowledged.load(Ordering::SeqCst)
     }
 
+    pub fn possible(&self) -> u64 {
+        self.possible.load(Ordering::SeqCst)
+    }
+
     /// `least` is what had been acknowledged before the attempt that read `count` began.
     pub fn check(&self, least: u64, count: u64) -> Result<u64> {
-        let allowed = least..=self.possible.load(Ordering::SeqCst);
+        let allowed = least..=self.possible();
         ensure!(allowed.contains(&count), "a count is {count}, outside {allowed:?}");
         Ok(count)
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use ledgerline_cli::local::pinned;
 use ledgerline_loadgen::{Order, unix_time};
-use ledgerline_workloads::{Ending, Kind, Pace, Plan, Sample, Workload, hot};
+use ledgerline_workloads::{Ending, Kind, Pace, Plan, Sample, Workload, hot, stock::Stock};
 pub use process::serve;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -61,6 +61,12 @@ pub enum Work {
     Hot {
         style: hot::Style,
         share: f64,
+    },
+    Stock {
+        stock: u32,
+        give_share: f64,
+        /// Through this program's Rust client, in place of the library.
+        is_native: bool,
     },
 }
 
@@ -127,6 +133,7 @@ impl Clients {
             Work::Quillbox { .. } | Work::KeptQuillbox { .. } => describe(&process::quillbox(0)),
             Work::Bulk { .. } => describe(&process::bulk(0, None)),
             Work::Hot { style, share } => describe(&hot::Hot::new(0, style, share, 1)),
+            Work::Stock { .. } => describe(&Stock::new(0, 0, 0.0)),
         };
         let clients = Self { kinds, counted, processes, samples: RefCell::default() };
         clients.order(Order::Load).await.context("while loading")?;

@@ -3,6 +3,7 @@
 use std::{cell::Cell, hint::black_box, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use ledgerline_client::Database;
 use ledgerline_layers::Store;
 use ledgerline_loadgen::{Library, Order, Workers};
 use ledgerline_workloads::{
@@ -10,6 +11,7 @@ use ledgerline_workloads::{
     bulk::{self, Bulk},
     hot::Hot,
     quillbox::{Quillbox, Shape},
+    stock::Stock,
 };
 use tokio::{
     io::{Stdin, stdin, stdout},
@@ -48,6 +50,16 @@ pub async fn serve() -> Result<()> {
         Work::Hot { style, share } => {
             obey(Hot::new(rand::random(), style, share, HOT_COUNTERS), setup, requests).await
         }
+        Work::Stock { stock, give_share, is_native } => {
+            let workload = Stock::new(rand::random(), stock, give_share);
+            if !is_native {
+                return obey(workload, setup, requests).await;
+            }
+            let connect = move |_| Ok(Database::open(&setup.cluster_file)?);
+            let workers =
+                Workers::start(&Arc::new(workload), setup.layout.threads, connect).await?;
+            pass_on(requests, workers).await
+        }
     }
 }
 
@@ -69,6 +81,10 @@ async fn obey(workload: impl Workload + 'static, setup: Setup, requests: Stdin) 
         Ok(InTurn { stores: stores.collect::<Result<_>>()?, begun: Cell::new(0) })
     };
     let workers = Workers::start(&Arc::new(workload), layout.threads, connect).await?;
+    pass_on(requests, workers).await
+}
+
+async fn pass_on(requests: Stdin, workers: Workers) -> Result<()> {
     let (mut orders, mut replies) = (listen(requests, &workers), stdout());
     while let Some(order) = orders.recv().await {
         let mut work = pin!(workers.order(order));

@@ -9,14 +9,14 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    ConflictRange, Mutation,
+    ConflictRange, Mutation, atomic,
     bounded::{self, BoundedAdd, Margin},
 };
 
 use super::{
     attempt::Attempt, overlay::Effect, reads::stored_values, state::CallContext, writes::admit,
 };
-use crate::{Error, Key, MutationKind, Options, Result, Value, cluster::ReadVersion};
+use crate::{Error, Key, MutationKind, Options, Result, cluster::ReadVersion};
 
 /// What a bounded add counts toward the size limit, beyond its key and its ordinary add.
 const ADD_BYTES: usize = 24;
@@ -109,7 +109,7 @@ impl Bounds {
         for add in &self.adds {
             let value = stored.get(&add.key).cloned().flatten();
             let value = add.effect.iter().fold(value, |value, effect| effect.over(value));
-            let margin = add.margin(number(value)).ok_or(Error::BoundPassed)?;
+            let margin = add.margin(atomic::number(value.as_deref())).ok_or(Error::BoundPassed)?;
             if add.commutes {
                 margins
                     .entry(&add.key)
@@ -133,10 +133,4 @@ impl Add {
         let [least, most] = [self.least, self.most].map(|it| it.saturating_sub(self.amount));
         Margin::around(value, least, most)
     }
-}
-
-/// As an add of eight bytes takes it.
-fn number(value: Option<Value>) -> i64 {
-    let value = value.unwrap_or_default();
-    i64::from_le_bytes(std::array::from_fn(|at| value.get(at).copied().unwrap_or(0)))
 }

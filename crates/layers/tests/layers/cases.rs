@@ -7,6 +7,7 @@ use futures::future::{join, try_join_all};
 use ledgerline_client::{Error as ClientError, KeyRange};
 use ledgerline_layers::{
     Error, Scan, Store, Transaction,
+    counter::Counter,
     queue::Queue,
     range_of,
     records::{Cursor, IndexEntries, IndexId, IndexVersion, Record, RecordId, RecordStore, Usage},
@@ -847,5 +848,29 @@ fn the_store_in_memory_reads_as_the_client_does() {
         assert_eq!(queue.pop_among(&rival, 2, 1).await.unwrap().unwrap(), "b");
         rival.commit().await.unwrap();
         tx.commit().await.expect("a scan depends on nothing beyond its limit");
+    });
+}
+
+#[test]
+fn a_counter_refuses_a_whole_transaction_at_its_bound_and_may_move_toward_it() {
+    run(async |store| {
+        let counter = Counter::new(Subspace::from("used"), 0..=2);
+        let [first, second, third] = [(); 3].map(|()| begin(&store));
+        for tx in [&first, &second, &third] {
+            assert_eq!(counter.peek(tx).await.unwrap(), 0);
+            counter.add(tx, 1);
+        }
+        third.set(b"key".into(), vec![1]);
+        first.commit().await.unwrap();
+        second.commit().await.expect("bounded adds do not conflict");
+        let refusal = third.commit().await.unwrap_err();
+        assert!(refusal.is_bound_passed() && !refusal.may_have_committed(), "{refusal}");
+
+        let tx = begin(&store);
+        assert_eq!(tx.get(b"key".into()).await.unwrap(), None);
+        counter.set(&tx, 9);
+        counter.add(&tx, -1);
+        tx.commit().await.unwrap();
+        assert_eq!(counter.get(&begin(&store)).await.unwrap(), 8);
     });
 }

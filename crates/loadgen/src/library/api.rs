@@ -22,6 +22,7 @@ pub const MUTATION_MIN: c_int = 13;
 pub const MUTATION_VERSIONSTAMPED_KEY: c_int = 14;
 pub const MUTATION_VERSIONSTAMPED_VALUE: c_int = 15;
 pub const MUTATION_COMPARE_AND_CLEAR: c_int = 20;
+pub const MUTATION_BOUNDED_ADD: c_int = 200;
 pub const CONFLICT_READ: c_int = 0;
 pub const CONFLICT_WRITE: c_int = 1;
 pub const STREAMING_WANT_ALL: c_int = -2;

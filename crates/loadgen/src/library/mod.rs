@@ -346,6 +346,12 @@ impl Transaction for ForeignTransaction {
         self.add(key, amount);
     }
 
+    fn add_within(&self, key: Vec<u8>, amount: i64, bounds: std::ops::RangeInclusive<i64>) {
+        let numbers = [amount, *bounds.start(), *bounds.end()].map(i64::to_le_bytes);
+        let operand = numbers.as_flattened();
+        call!(self.transaction_atomic_op(bytes key, bytes operand; api::MUTATION_BOUNDED_ADD));
+    }
+
     fn add_to_total(&self, key: Vec<u8>, amount: i128) {
         let (amount, zero) = (amount.to_le_bytes(), [0; 16]);
         call!(self.transaction_atomic_op(bytes key, bytes amount; api::MUTATION_ADD));

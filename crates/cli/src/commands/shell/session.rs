@@ -220,6 +220,9 @@ async fn perform(
         }
         Operation::Set(key, value) => transaction.set(key, value),
         Operation::Add(key, delta) => transaction.add(key, *delta),
+        Operation::AddWithin(key, [delta, least, most]) => {
+            transaction.add_within(key, *delta, *least..=*most)
+        }
         Operation::Clear(key) => transaction.clear(key),
         Operation::ClearRange(begin, end) => transaction.clear_range(begin, end),
     }

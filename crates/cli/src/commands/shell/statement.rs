@@ -35,6 +35,8 @@ pub enum Operation {
     Get(Word),
     Set(Word, Word),
     Add(Word, i64),
+    /// With the amount, the least result and the most.
+    AddWithin(Word, [i64; 3]),
     Clear(Word),
     ClearRange(Word, Word),
 }
@@ -60,7 +62,7 @@ pub const FORMS: &[Form] = &[
     form("range", "[BEGIN [END]] [limit N] [reverse]", "list from BEGIN up to, but not, END"),
     form("prefix", "PREFIX [limit N] [reverse]", "list the keys that begin with PREFIX"),
     form("set", "KEY VALUE", "write a value"),
-    form("add", "KEY NUMBER", "add atomically to an 8-byte little-endian number"),
+    form("add", "KEY NUMBER [LEAST MOST]", "add to an 8-byte number, only within any bounds"),
     form("clear", "KEY", "remove a key"),
     form("clearrange", "BEGIN END", "remove from BEGIN up to, but not, END"),
     form("watch", "KEY", "wait until a value changes"),
@@ -146,6 +148,9 @@ impl Operation {
             (b"get", [key]) => Self::Get(key.clone()),
             (b"set", [key, value]) => Self::Set(key.clone(), value.clone()),
             (b"add", [key, delta]) => Self::Add(key.clone(), number(delta)?),
+            (b"add", [key, delta, least, most]) => {
+                Self::AddWithin(key.clone(), [number(delta)?, number(least)?, number(most)?])
+            }
             (b"clear", [key]) => Self::Clear(key.clone()),
             (b"clearrange", [begin, end]) => Self::ClearRange(begin.clone(), end.clone()),
             _ => return None,
