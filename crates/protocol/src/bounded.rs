@@ -4,8 +4,8 @@
 //!
 //! - The client reads the value at its read version. If the bounds are passed there, it refuses the transaction itself.
 //!   Otherwise it sends an ordinary add, and the [`Margin`] by which others may change the value first.
-//! - The resolvers count the key as read and written, except between two bounded adds. So from the read version to the
-//!   commit, only bounded adds can have changed it.
+//! - The resolvers count the key as read and written, except between two bounded adds. Even a write with no conflict
+//!   range counts. So from the read version to the commit, only bounded adds can have changed it.
 //! - The sequencer sums those in their order, and commits the transaction if the sum is within its margin.
 //!
 //! Logs, storage, feeds, backups and standbys see only the ordinary add.
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Key;
 
 /// The most keys that one commit may list. A client reads and writes any others in the ordinary way.
-pub const KEYS_MAX: usize = 100;
+pub const KEYS_MAX: usize = 1000;
 
 /// All that one transaction adds to one key. The key need not be among its conflict ranges.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct Margin {
 }
 
 impl Margin {
+    pub const ANY: Self = Self { below: u64::MAX, above: u64::MAX };
+
     /// `None` unless `value` is from `least` to `most`.
     pub fn around(value: i64, least: i64, most: i64) -> Option<Self> {
         let margin = Self { below: value.abs_diff(least), above: value.abs_diff(most) };

@@ -1,12 +1,13 @@
 //! The proxy's part in [early reads](ledgerline_protocol::early_reads): it takes probes to the
 //! resolvers, and tells those of the mutations that a commit's conflict ranges leave out.
 
-use std::{pin::Pin, time::Duration};
+use std::{cell::LazyCell, pin::Pin, time::Duration};
 
 use futures::future::{MaybeDone, join_all, maybe_done};
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END, KeyRange, Mutation,
-    Mutations, Version,
+    MutationKind, Mutations, Version,
+    bounded::BoundedAdd,
     early_reads::{Probes, Proof},
     messages::resolver::Prove,
     prefix_end,
@@ -24,6 +25,8 @@ const ROUND_BYTES_MAX: usize = 128 << 10;
 /// Beyond this, one span stands for all of a transaction's unlisted writes.
 const UNLISTED_BYTES_MAX: usize = 1 << 10;
 const SPAN_BOUND_BYTES_MAX: usize = 128;
+/// So many mutations are looked for among conflict ranges that have been sorted, which takes a few milliseconds.
+const SEARCHES_MAX: usize = 16 << 10;
 
 /// A round's probes, on their way to the resolvers and back.
 pub(super) struct Proving {
@@ -122,14 +125,32 @@ impl Proxy {
 }
 
 /// Ranges that hold every key which `mutations` change outside `writes`, and perhaps others.
-/// Versionstamped keys are left out, since resolvers always hear of those.
+/// Versionstamped keys and bounded adds are left out, since resolvers always hear of those.
 ///
 /// It takes one pass, and counts on no order. A client lists its writes in the order of its
-/// mutations, and then there are none.
-pub fn unlisted_writes(mutations: &Mutations, writes: &ConflictRanges) -> ConflictRanges {
-    let mut listed = writes.iter().peekable();
-    let written = mutations.iter().filter_map(Mutation::written);
-    let mut unlisted = written.filter(|range| listed.next_if_eq(range).is_none());
+/// mutations, or sorts them if they are many, and then there are none.
+pub fn unlisted_writes(
+    mutations: &Mutations,
+    writes: &ConflictRanges,
+    bounded_adds: &[BoundedAdd],
+) -> ConflictRanges {
+    let (mut listed, mut searches) = (writes.iter().peekable(), 0..SEARCHES_MAX);
+    let sorted = LazyCell::new(|| {
+        let are_many = writes.iter().nth(ConflictRanges::UNORDERED_MAX).is_some();
+        Vec::from_iter(writes.iter().take_while(|_| are_many))
+    });
+    let mut is_sorted_in = |range: ConflictRange| {
+        let find = |_| sorted.get(sorted.partition_point(|it| !it.reaches(range.begin())));
+        searches.next().and_then(find) == Some(&range)
+    };
+    let is_bounded = |Mutation { kind, key, .. }| {
+        kind == MutationKind::Add && bounded_adds.binary_search_by_key(&key, |it| &it.key).is_ok()
+    };
+    let mut unlisted = mutations.iter().filter_map(|mutation| {
+        let range = mutation.written()?;
+        (listed.next_if_eq(&range).is_none() && !is_bounded(mutation) && !is_sorted_in(range))
+            .then_some(range)
+    });
     let mut ranges = ConflictRangesBuilder::default();
     loop {
         let Some(range) = unlisted.next() else { return ranges.finish() };
@@ -156,7 +177,7 @@ pub fn unlisted_writes(mutations: &Mutations, writes: &ConflictRanges) -> Confli
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Key, MutationKind, MutationsBuilder};
+    use ledgerline_protocol::{Key, MutationsBuilder};
     use proptest::{collection, prelude::*};
 
     use super::*;
@@ -173,6 +194,16 @@ mod tests {
 
     fn range((begin, end): &(Vec<u8>, Vec<u8>)) -> ConflictRange<'_> {
         if begin < end { ConflictRange::Span { begin, end } } else { ConflictRange::Key(begin) }
+    }
+
+    /// A span for all of them would abort the bounded adds to every key between.
+    #[test]
+    fn writes_that_a_client_has_sorted_are_found() {
+        let keys = Vec::from_iter((0..2000u16).map(u16::to_le_bytes));
+        let mutations = keys.iter().map(|key| Mutation::new(MutationKind::Set, key, b"")).collect();
+        let writes = ConflictRanges::from_iter(keys[1..].iter().map(|it| ConflictRange::Key(it)));
+        let unlisted = unlisted_writes(&mutations, &writes.ordered_if_many(), &[]);
+        assert_eq!(Vec::from_iter(unlisted.iter()), [ConflictRange::Key(&keys[0])]);
     }
 
     proptest! {
@@ -219,7 +250,7 @@ mod tests {
                 writes.extend(mutation.written().filter(|_| *is_listed));
             }
             let (mutations, writes) = (mutations.finish(), ConflictRanges::from_iter(writes));
-            let unlisted = unlisted_writes(&mutations, &writes);
+            let unlisted = unlisted_writes(&mutations, &writes, &[]);
             prop_assert!(unlisted.packed().len() <= UNLISTED_BYTES_MAX);
             prop_assert!(!unlisted.iter().any(|range| range.reaches(KEYSPACE_END)));
             let all = mutations.iter().filter_map(Mutation::written);
@@ -227,7 +258,7 @@ mod tests {
                 let mut told = writes.iter().chain(unlisted.iter()).map(ConflictRange::to_key_range);
                 prop_assert!(told.any(|it| it.begin <= written.begin && written.end <= it.end));
             }
-            prop_assert!(unlisted_writes(&mutations, &all.collect()).is_empty());
+            prop_assert!(unlisted_writes(&mutations, &all.collect(), &[]).is_empty());
         }
     }
 }

@@ -64,7 +64,7 @@ impl Summary {
     fn of(commit: &Commit) -> Self {
         use MutationKind::*;
         let Commit { mutations, writes, bounded_adds, .. } = commit;
-        let unlisted = unlisted_writes(mutations, writes);
+        let unlisted = unlisted_writes(mutations, writes, bounded_adds);
         let (added, bounded_adds) =
             (commit.added().collect(), bounded_adds.iter().map(digested).collect());
         let mut summary = Self { unlisted, added, bounded_adds, ..Self::default() };

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_runtime::probe;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
 use super::range_index::{Meetings, RangeIndex, RangeSet};
@@ -33,6 +33,9 @@ pub struct Candidates {
     writes: RangeIndex,
     /// The keys of bounded adds, which meet both of those, and not each other.
     added: RangeIndex,
+    /// The writes that only those meet, and the entries that have some and are not in that index yet.
+    unlisted: RangeIndex,
+    waiting_unlisted: FxHashSet<usize>,
     /// The reads that are not in their index yet. A lone proxy's are mostly settled before anybody looks for them.
     waiting_reads: FxHashMap<usize, RangeSet>,
     /// The entries that write fence keys.
@@ -59,6 +62,10 @@ struct Entry {
 }
 
 impl Entry {
+    fn unlisted(&self) -> RangeSet {
+        RangeSet::new(self.footprint.unlisted.clone().into())
+    }
+
     /// Which of its reads that is, at the one resolver where it reads it.
     fn fence_key(&self) -> Option<(u32, ConflictRange<'_>)> {
         let reads = &self.footprint.reads;
@@ -108,7 +115,11 @@ impl Candidates {
         writers.extend(self.added.search(&reads, &mut is_no_crowd, cost, cost_max));
         writers.values_mut().for_each(|[nth, _]| *nth += added);
         if let Some(keys) = &keys {
-            writers.extend(self.writes.search(keys, is_no_crowd, cost, cost_max));
+            for entry in self.waiting_unlisted.drain() {
+                self.unlisted.insert(entry, self.entries[entry].unlisted());
+            }
+            writers.extend(self.writes.search(keys, &mut is_no_crowd, cost, cost_max));
+            writers.extend(self.unlisted.search(keys, is_no_crowd, cost, cost_max));
         }
         if *cost + RACE_COST * writers.len() > cost_max {
             return Err(Rejection::CostlyReads);
@@ -139,7 +150,11 @@ impl Candidates {
             readers.extend(self.reads.search(keys, up_to(readers_max), cost, cost_max));
         }
         readers.iter_mut().for_each(|(&entry, [_, nth])| *nth += self.entries[entry].added);
-        readers.extend(self.added.search(&writes, up_to(readers_max), cost, cost_max));
+        if !self.added.is_empty() {
+            for changed in [&writes, &own.unlisted()] {
+                readers.extend(self.added.search(changed, up_to(readers_max), cost, cost_max));
+            }
+        }
         if *cost > cost_max || readers.len() > readers_max {
             return Err(Rejection::CostlyWrites);
         } else if writes.is_fence() {
@@ -153,7 +168,9 @@ impl Candidates {
         races.retain(|race| race.rival != candidate);
         *cost += RACE_COST * races.len();
 
+        let has_unlisted = !own.footprint.unlisted.is_empty();
         let entry = self.entries.insert(own);
+        self.waiting_unlisted.extend(has_unlisted.then_some(entry));
         self.fences.extend(writes.is_fence().then_some(entry));
         match share.is_whole {
             true => _ = self.waiting_reads.insert(entry, reads),
@@ -229,6 +246,11 @@ impl Candidates {
         self.writes.remove(entry);
         if self.entries[entry].added > 0 {
             self.added.remove(entry);
+        }
+        if !self.entries[entry].footprint.unlisted.is_empty()
+            && !self.waiting_unlisted.remove(&entry)
+        {
+            self.unlisted.remove(entry);
         }
         self.fences.remove(&entry);
         self.entries.remove(entry)

@@ -27,7 +27,7 @@ const PROBE_COST_MIN: usize = 16;
 pub struct Checker {
     history: History,
     lists: Lists,
-    /// The writes that only probes see.
+    /// The writes that only probes and bounded adds see.
     unlisted: History,
     /// The keys of bounded adds, which every read sees but that of another bounded add.
     added: History,
@@ -201,13 +201,13 @@ impl Checker {
         }
         let (seen, reads, cost_max) =
             (read_version.min(seen_max), &transaction.reads, cost_max(*cost));
-        let mut added = transaction.added.iter();
-        if let Some(key) =
-            added.find_map(|key| self.ordinary_conflict(&[key], seen, cost, cost_max))
-        {
-            return Verdict::Conflict(key.to_key_range());
-        } else if *cost > cost_max {
-            return Verdict::TooOld;
+        for key in transaction.added.iter() {
+            let write = self.ordinary_conflict(&[key], seen, cost, cost_max);
+            if write.or_else(|| self.unlisted.conflict(&[key], seen, cost, cost_max)).is_some() {
+                return Verdict::Conflict(key.to_key_range());
+            } else if *cost > cost_max {
+                return Verdict::TooOld;
+            }
         }
         let are_many = reads.packed().len() >= self.lists.bytes_min / ORDERED_READS_DIVISOR;
         let mut check = |reads: &[ConflictRange]| match self.conflict(reads, seen, cost, cost_max) {

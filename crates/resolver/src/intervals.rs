@@ -46,6 +46,10 @@ impl<T: Copy> Intervals<T> {
         Handle(new)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.root.is_none()
+    }
+
     pub fn remove(&mut self, Handle(node): Handle) {
         self.root = self.remove_under(self.root.expect("the handle's node"), node);
         self.nodes.remove(node);

@@ -185,6 +185,10 @@ impl RangeIndex {
         handles.into_iter().for_each(|handle| self.tree.remove(handle));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.tree.is_empty()
+    }
+
     pub fn set_of(&self, member: usize) -> &RangeSet {
         &self.member(member).set
     }

@@ -3,8 +3,8 @@
 //! Each is written as an ordinary add, which is all that the attempt's reads see. Its bounds wait here for the commit,
 //! which reads the key and tries them in order.
 //!
-//! An add *commutes* if the attempt has done nothing to its key before but such adds. Only then is the pipeline told a
-//! margin. Any other add conflicts as a read and a write of its key would.
+//! An add *commutes* if the attempt has done nothing to its key before but such adds. Only those have a
+//! margin. Any other add also conflicts as a read and a write of its key would.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +24,7 @@ const ADD_BYTES: usize = 24;
 #[derive(Default)]
 pub(super) struct Bounds {
     adds: Vec<Add>,
-    /// The sum of the adds that commute, for each key.
+    /// For each key that the pipeline is told of, the sum of the adds that commute.
     sums: BTreeMap<Key, i64>,
     bytes: usize,
 }
@@ -60,17 +60,18 @@ impl Attempt {
         let (effect, key) =
             (overlay.and_then(|it| it.effect_on(key).cloned()), Key::copy_from_slice(key));
         let sums = &mut self.bounds.sums;
-        let commutes = match (&effect, sums.get(&key)) {
-            (None, _) => sums.len() < bounded::KEYS_MAX,
-            (Some(Effect::Changed(earlier)), Some(sum)) => earlier.is_add_of(&sum.to_le_bytes()),
-            _ => false,
-        };
-        if commutes {
-            let sum = sums.entry(key.clone()).or_default();
-            *sum = sum.wrapping_add(amount);
-        } else {
+        let is_settled = effect.as_ref().is_some_and(Effect::is_settled);
+        if !is_settled && sums.len() < bounded::KEYS_MAX {
+            sums.entry(key.clone()).or_default();
+        }
+        let sum = sums.get_mut(&key).filter(|sum| match &effect {
+            Some(Effect::Changed(earlier)) => earlier.is_add_of(&sum.to_le_bytes()),
+            effect => effect.is_none(),
+        });
+        let commutes = sum.map(|sum| *sum = sum.wrapping_add(amount)).is_some();
+        if !commutes {
             self.writes.push_conflict(range);
-            if !effect.as_ref().is_some_and(Effect::is_settled) {
+            if !is_settled {
                 self.note_read(range);
             }
         }
@@ -90,6 +91,10 @@ impl Bounds {
         self.adds.is_empty()
     }
 
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.sums.contains_key(key)
+    }
+
     /// The keys that count as read and written, though no conflict range has them.
     pub fn keys(&self) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
         self.sums.keys().map(|key| ConflictRange::Key(key))
@@ -105,24 +110,18 @@ impl Bounds {
             self.adds.iter().filter(|it| !it.effect.as_ref().is_some_and(Effect::is_settled));
         let stored =
             stored_values(context, version, unsettled.map(|add| &add.key).collect()).await?;
-        let mut margins = BTreeMap::new();
+        let listed = |(key, amount)| BoundedAdd { key, amount, margin: Margin::ANY };
+        let mut listed = Vec::from_iter(self.sums.into_iter().map(listed));
         for add in &self.adds {
             let value = stored.get(&add.key).cloned().flatten();
             let value = add.effect.iter().fold(value, |value, effect| effect.over(value));
             let margin = add.margin(atomic::number(value.as_deref())).ok_or(Error::BoundPassed)?;
             if add.commutes {
-                margins
-                    .entry(&add.key)
-                    .and_modify(|it: &mut Margin| *it = it.and(margin))
-                    .or_insert(margin);
+                let at = listed.partition_point(|it| it.key < add.key);
+                listed[at].margin = listed[at].margin.and(margin);
             }
         }
-        let told = |(key, margin): (&Key, _)| BoundedAdd {
-            key: key.clone(),
-            amount: self.sums[key],
-            margin,
-        };
-        Ok(margins.into_iter().map(told).collect())
+        Ok(listed)
     }
 }
 

@@ -80,6 +80,7 @@ impl Transaction {
 
     /// A handle whose writes add no conflict ranges: they make no other transaction fail. A
     /// versionstamped key is the exception, as in FoundationDB, since the proxy adds its range.
+    /// Nor does this hide a write from a [bounded add](Self::add_within), or the reverse.
     pub fn without_write_conflicts(&self) -> Self {
         Self { adds_write_conflicts: false, ..self.clone() }
     }
@@ -173,7 +174,10 @@ impl Transaction {
         self.change(|attempt, options| {
             let Some(mutation) = admit(mutation, options)? else { return Ok(()) };
             attempt.writes.push(mutation);
-            if let Some(range) = mutation.written().filter(|_| self.adds_write_conflicts) {
+            // The proxy takes an add to such a key, if it has no conflict range, for a bounded one.
+            let conflicts = self.adds_write_conflicts
+                || mutation.kind == MutationKind::Add && attempt.bounds.has(mutation.key);
+            if let Some(range) = mutation.written().filter(|_| conflicts) {
                 attempt.writes.push_conflict(range);
             }
             Ok(())

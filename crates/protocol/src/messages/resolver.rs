@@ -114,7 +114,7 @@ pub struct Footprint {
     pub writes: PrefixedRanges,
     /// So many bytes at the end of `writes` are spans between two versionstamps, which [`Self::stamp`] fills in.
     pub stamped_bytes: usize,
-    /// What it may change outside `writes`. That makes no conflict, but refutes early reads.
+    /// What it may change outside `writes` and `added`. That refutes early reads, and only bounded adds conflict with it.
     pub unlisted: ConflictRanges,
     /// The keys of its [bounded adds](crate::bounded). They count as read and written, except against another's.
     pub added: ConflictRanges,
