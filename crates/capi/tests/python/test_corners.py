@@ -53,6 +53,31 @@ class SystemKeys(unittest.TestCase):
             self.assertEqual(raised.exception.code, UNSUPPORTED)
 
 
+class BoundedAdds(unittest.TestCase):
+    @staticmethod
+    def add(tr: Any, key: bytes, amount: int, least: int, most: int) -> Any:
+        tr._atomic_operation(200, key, struct.pack("<qqq", amount, least, most))
+        return tr
+
+    def test_a_refusal_is_final_and_nothing_of_its_transaction_takes_effect(self) -> None:
+        first, second = db.create_transaction(), db.create_transaction()
+        for tr in [first, second]:
+            tr.get_read_version().wait()
+            self.add(tr, b"stock", 2, 0, 3)
+        second[b"beside stock"] = b""
+        self.assertEqual([code(first.commit()), code(second.commit())], [0, 6100])
+        self.assertEqual(code(second.on_error(6100)), 6100)
+        self.assertEqual([db[b"stock"], db[b"beside stock"]], [struct.pack("<q", 2), None])
+
+    def test_a_sum_that_overflows_and_a_short_operand_are_refused(self) -> None:
+        db[b"full"] = struct.pack("<q", 2**63 - 1)
+        tr = self.add(db.create_transaction(), b"full", 1, -(2**63), 2**63 - 1)
+        self.assertEqual(code(tr.commit()), 6100)
+        tr = db.create_transaction()
+        tr._atomic_operation(200, b"full", bytes(8))
+        self.assertEqual(code(tr.commit()), 2000)
+
+
 class Retries(unittest.TestCase):
     def test_what_is_called_during_the_backoff_is_no_part_of_the_retry(self) -> None:
         tr = db.create_transaction()
