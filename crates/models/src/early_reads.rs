@@ -159,7 +159,7 @@ impl EarlyRead {
             }
             _ => mutations.push(Mutation::new(MutationKind::Set, KEYS[row], b"")),
         }
-        Check { unlisted: unlisted_writes(&mutations.finish(), &check.writes), ..check }
+        Check { unlisted: unlisted_writes(&mutations.finish(), &check.writes, &[]), ..check }
     }
 
     /// The answer of a resolver that has had the cuts of so many of the generation's batches.

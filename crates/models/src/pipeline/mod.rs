@@ -7,8 +7,10 @@
 //! Besides, a history has a few [`Trouble`]s.
 //!
 //! [`state`] has the steps, and [`promises`] what must hold after them. [`tests`] goes through every history of a few
-//! transactions, and [`random`] through some of very many. [`look`] adds the resolving of a commit in doubt.
+//! transactions, and [`random`] through some of very many. [`look`] adds the resolving of a commit in doubt,
+//! and [`bounds`] bounded adds.
 
+mod bounds;
 mod look;
 mod promises;
 mod random;
@@ -72,6 +74,9 @@ enum Flaw {
     SecondCheckKeepsId,
     HidesStampedKeys,
     HidesReadVersions,
+    HidesAddedKeys,
+    HidesBounds,
+    RefusesInDoubt,
     /// A blind write gives no read version, and so is never too old.
     BlindWriteIsTimeless,
     IgnoresMissedCuts,
@@ -178,7 +183,9 @@ impl Model for Pipeline {
         }
         for payload in (0..self.payloads.len()).filter(|it| !state.read_versions.contains_key(it)) {
             let has_fence = self.payloads.iter().flatten().any(|it| it.read_version.is_none());
-            let minds = |it: &Check| it.reads.iter().count() > usize::from(!has_fence);
+            let minds = |it: &Check| {
+                it.reads.iter().count() + it.bounded_adds.len() > usize::from(!has_fence)
+            };
             let (oldest, newest) = match self.payloads[payload].iter().any(minds) {
                 true => {
                     (0, state.version.0 + u64::from(self.allows(state, Trouble::FutureReadVersion)))
@@ -216,6 +223,9 @@ impl Model for Pipeline {
             Property::always(promises::ANSWERS, promises::answers_are_true),
             Property::always(promises::WINDOW, promises::read_versions_are_in_the_window),
             Property::always(promises::PROOFS, |_, state: &State| !state.has_hidden_a_write),
+            Property::always(bounds::BOUNDS, bounds::adds_fit),
+            Property::always(bounds::REFUSALS, bounds::refusals_are_true),
+            Property::always(bounds::COMMUTING, bounds::adds_commute),
             Property::sometimes(
                 "all of the payloads commit something",
                 |model: &Self, state: &State| {

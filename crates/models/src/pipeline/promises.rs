@@ -48,7 +48,7 @@ impl Sorted {
 pub fn writes(check: &Check, stamp: Versionstamp) -> impl Iterator<Item = KeyRange> {
     let stamped = check.stamped_prefixes.iter();
     let stamped = stamped.map(move |it| KeyRange::single(&[&it[..], &stamp.to_bytes()].concat()));
-    check.writes.iter().map(ConflictRange::to_key_range).chain(stamped)
+    check.writes.iter().chain(check.added.iter()).map(ConflictRange::to_key_range).chain(stamped)
 }
 
 /// The stored keys that a commit changes in `range`.

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    NODES, Pipeline, attempt, fence,
+    NODES, Pipeline, attempt, bounds, fence,
     promises::{self, Sorted},
     state::{Action, CatchUp, Live, Outcome, State, Then},
 };
@@ -176,6 +176,8 @@ impl Run {
             "seed {seed}: {}",
             promises::WINDOW
         );
+        assert!(bounds::adds_fit(model, state), "seed {seed}: {}", bounds::BOUNDS);
+        assert!(bounds::refusals_are_true(model, state), "seed {seed}: {}", bounds::REFUSALS);
         assert!(!state.has_hidden_a_write, "seed {seed}: {}", promises::PROOFS);
     }
 
@@ -226,10 +228,19 @@ const CROWD: usize = 64;
 fn play(seed: u64, has_faults: bool) -> Run {
     let rng = &mut Rng::with_seed(seed);
     let (users, keys) = (rng.choice([2, 16, 100]).unwrap(), rng.choice([4, 100, 5000]).unwrap());
+    play_with(seed, rng, has_faults, |rng, id| draw_transaction(rng, id, users, keys))
+}
+
+fn play_with(
+    seed: u64,
+    rng: &mut Rng,
+    has_faults: bool,
+    draw: impl Fn(&mut Rng, u64) -> Check,
+) -> Run {
     let mut ids = 0..;
     let payload = |_| {
         let ids = ids.by_ref().take(rng.usize(1..8));
-        ids.map(|id| draw_transaction(rng, id, users, keys)).collect()
+        ids.map(|id| draw(rng, id)).collect()
     };
     let maps = [&[("", 0), ("m", 1)][..], &[("", 1), ("\x1e\0\x02", 2), ("x", 0)], &[("", 0)]];
     let mut model = pipeline((0..60).map(payload).collect(), &maps);
@@ -266,6 +277,31 @@ fn without_faults_only_a_clash_aborts_a_transaction() {
             assert!(is_conflict, "seed {}: {abort:?}", run.seed);
         }
     }
+}
+
+#[test]
+fn many_bounded_adds_keep_the_promises_through_faults() {
+    let draw = |rng: &mut Rng, id| {
+        let [reads, writes, unlisted] = [(); 3].map(|()| {
+            Vec::from_iter(
+                (rng.usize(..25) == 0).then(|| KeyRange::single(&[b"bpz"[rng.usize(..3)]])),
+            )
+        });
+        let check = Check {
+            unlisted: attempt_on(id, &[], &unlisted).writes,
+            ..attempt_on(id, &reads, &writes)
+        };
+        b"bpz".iter().fold(check, |check, &key| match rng.usize(..5) {
+            0 => bounds::adding(check, key, -1, rng.i64(-2..=0)),
+            1 => bounds::adding(check, key, 1, -1000),
+            _ => check,
+        })
+    };
+    let refusals = seeds().map(|seed| {
+        let run = play_with(seed, &mut Rng::with_seed(seed), true, draw);
+        run.aborts().iter().filter(|it| matches!(it, Outcome::Lost(Loss::BoundPassed, _))).count()
+    });
+    assert!(refusals.sum::<usize>() > seeds().count());
 }
 
 /// So many keys from all over, none of which is in a call with another `kind`.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
     BootId, GenerationId, KeyRange, Process, ResolverPartition, Version, Versionstamp,
+    bounded::{BoundedAdd, KeyDigest},
     early_reads::Probes,
     messages::{
         log::PayloadId,
@@ -18,7 +19,7 @@ use ledgerline_proxy::{Ready, Tally, split};
 use ledgerline_resolver::{Checker, Validator};
 use ledgerline_sequencer::Referee;
 
-use super::{Flaw, NODES, Pipeline, promises};
+use super::{Flaw, NODES, Pipeline, bounds, promises};
 use crate::process;
 
 /// A payload, and a place in it.
@@ -40,6 +41,8 @@ pub struct State {
     pub checks: Vec<Checking>,
     /// Of each payload that has been sent.
     pub read_versions: BTreeMap<usize, Version>,
+    /// With the margins that their clients have found.
+    pub adds: BTreeMap<TransactionId, Vec<BoundedAdd<KeyDigest>>>,
     /// What the logs make of the decisions, in order.
     pub committed: Vec<(Versionstamp, TransactionId)>,
     /// What the clients are told.
@@ -152,6 +155,7 @@ impl State {
             resolvers: vec![Resolver::default(); NODES],
             checks: Vec::new(),
             read_versions: BTreeMap::new(),
+            adds: BTreeMap::new(),
             committed: Vec::new(),
             outcomes: BTreeMap::new(),
             troubles: 0,
@@ -182,6 +186,7 @@ impl State {
         match action {
             Action::Send(payload, read_version) => {
                 self.read_versions.insert(payload, read_version);
+                self.read_values(model, payload, read_version);
                 let id = CheckId { payload: PayloadId { proxy: payload, sequence: 0 }, attempt: 0 };
                 self.check(model, id, (0..model.payloads[payload].len() as u16).collect());
             }
@@ -243,7 +248,13 @@ impl State {
     pub fn transaction(&self, model: &Pipeline, (payload, place): TransactionId) -> Check {
         let mut check = model.payloads[payload][usize::from(place)].clone();
         check.read_version = check.read_version.map(|_| self.read_versions[&payload]);
-        Check { place, ..check }
+        let bounded_adds = self.adds.get(&(payload, place)).cloned().unwrap_or_default();
+        Check {
+            place,
+            added: bounded_adds.iter().map(bounds::key_of).collect(),
+            bounded_adds,
+            ..check
+        }
     }
 
     /// Some of a payload's transactions, and their shares.
@@ -257,6 +268,7 @@ impl State {
             let mut check = self.transaction(model, (id.payload.proxy, place));
             check.stamped_prefixes.retain(|_| !model.has(Flaw::HidesStampedKeys));
             check.read_version.take_if(|_| model.has(Flaw::BlindWriteIsTimeless));
+            check.added = check.added.iter().filter(|_| !model.has(Flaw::HidesAddedKeys)).collect();
             check
         }));
         let mut shares = split(routing, &checks);
@@ -312,6 +324,7 @@ impl State {
             Some(Flaw::VerdictsNeverExpire) => conditions.checked = self.version,
             Some(Flaw::LifetimeFromLastVerdict) => conditions.checked = checking.last_checked,
             Some(Flaw::HidesReadVersions) => conditions.read_versions.clear(),
+            Some(Flaw::HidesBounds) => conditions.bounds.clear(),
             Some(Flaw::TakesStaleOrders) => conditions.routing = self.routing.id,
             Some(Flaw::PartSettlesTheRest) => part.settled = count,
             Some(Flaw::PartCommitsTheRest) => {
@@ -335,7 +348,10 @@ impl State {
                 attempt => self.check(model, CheckId { attempt, ..id }, stale),
             };
         }
-        let losses = BTreeMap::from_iter(self.referee.decide(&mut part, &conditions, version));
+        let mut losses = BTreeMap::from_iter(self.referee.decide(&mut part, &conditions, version));
+        let refused =
+            |loss: &&mut Loss| **loss == Loss::BoundInDoubt && model.has(Flaw::RefusesInDoubt);
+        losses.values_mut().filter(refused).for_each(|loss| *loss = Loss::BoundPassed);
         let (payload, first) = (id.payload.proxy, self.indexes);
         let stamp = |place| Versionstamp { version, index: first + place };
         let kept = (0..part.transactions).filter(|&place| part.commits(place));

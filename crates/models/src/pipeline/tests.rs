@@ -32,7 +32,7 @@ const ALL_TROUBLES: [Trouble; 10] = [
     FutureReadVersion,
 ];
 
-fn case<const N: usize>(payloads: [&[Check]; N]) -> Pipeline {
+pub(super) fn case<const N: usize>(payloads: [&[Check]; N]) -> Pipeline {
     let map = |map: &[(&'static str, usize)]| {
         map.iter().map(|&(begin, node)| (begin.into(), node)).collect()
     };
@@ -102,7 +102,7 @@ fn probed_delivery() -> Pipeline {
 
 impl Pipeline {
     /// Each size is a number of troubles, of any kinds, and the most checks of a transaction.
-    fn assert_safe_at(self, suite: (usize, u8), full: &[(usize, u8)]) {
+    pub(super) fn assert_safe_at(self, suite: (usize, u8), full: &[(usize, u8)]) {
         for &(troubles_max, checks_max) in if is_full() { full } else { from_ref(&suite) } {
             Self { troubles_max, checks_max, ..self.clone() }.assert_safe();
         }
@@ -117,7 +117,7 @@ impl Pipeline {
     }
 
     #[track_caller]
-    fn assert_needs(self, flaw: Flaw, promise: &'static str) {
+    pub(super) fn assert_needs(self, flaw: Flaw, promise: &'static str) {
         print!("{flaw:?}: ");
         Self { flaw: Some(flaw), ..self }.assert_breaks(promise);
     }

@@ -22,17 +22,20 @@ pub struct Stock {
     /// That a step is anything but a bounded add.
     other_chance: f64,
     burst_max: usize,
+    /// Writes have no conflict ranges, which would break P3 if anything but snapshot reads touched the keys.
+    hides_writes: bool,
 }
 
 impl Stock {
     pub fn draw(rng: &SimRng) -> Self {
-        let width = rng.pick(&[1, 3, 3, 20]);
+        let (width, hides_writes) = (rng.pick(&[1, 3, 3, 20]), rng.chance(0.25));
         Self {
-            keys: rng.pick(&[1, 1, 2, KEYS.len()]),
+            keys: rng.pick(&[1, 1, 2, KEYS.len() - usize::from(hides_writes)]),
             least: rng.pick(&[0, 0, 0, -width, i64::MIN, i64::MAX - width]),
             width,
             other_chance: rng.pick(&[0.0, 0.05, 0.3]),
             burst_max: rng.pick(&[2, 6, 16]),
+            hides_writes,
         }
     }
 
@@ -56,8 +59,10 @@ impl Stock {
         let key = self.key(rng);
         let number = (self.least + rng.below(self.width as usize + 1) as i64).to_le_bytes();
         match rng.below(8) {
-            0 | 1 => _ = attempt.get(key, rng.chance(0.5)).await?,
-            2 => _ = attempt.get_range(Query::all_of(KeyRange::new("model/d", "model/e"))).await?,
+            0 | 1 => _ = attempt.get(key, self.hides_writes || rng.chance(0.5)).await?,
+            2 if !self.hides_writes => {
+                _ = attempt.get_range(Query::all_of(KeyRange::new("model/d", "model/e"))).await?
+            }
             3 => attempt.depend_on(KeyRange::new("model/counter/", "model/counter0")),
             4 => attempt.write(Write::Add(key, rng.pick(&[-1, 1]))),
             5 => attempt.write(Write::Clear(key)),
@@ -80,6 +85,7 @@ async fn transact(worker: &Worker, stock: &Stock) {
     let rng = &worker.rng;
     let options = Options { retry_limit: Some(rng.pick(&[0, 10])), ..Options::default() };
     let body = async |attempt: Recorder| {
+        let attempt = if stock.hides_writes { attempt.without_write_conflicts() } else { attempt };
         let steps =
             Vec::from_iter((0..rng.pick(&[1, 1, 2, 4])).map(|_| rng.chance(stock.other_chance)));
         if steps.contains(&true) || rng.chance(0.3) {

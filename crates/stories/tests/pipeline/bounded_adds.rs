@@ -38,8 +38,11 @@ impl Counts {
 }
 
 async fn commit(database: &Database, write: impl Fn(&Transaction)) -> Result<()> {
-    let write = &write;
-    database.run(|transaction: Transaction| async move { Ok(write(&transaction)) }).await
+    let body = async |transaction: Transaction| {
+        write(&transaction);
+        Ok(())
+    };
+    database.run(body).await
 }
 
 async fn value(database: &Database) -> i64 {
