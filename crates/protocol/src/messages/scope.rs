@@ -165,9 +165,8 @@ impl Scoped for Commit {
     fn confine(self, rights: &Rights) -> Result<Self, String> {
         self.mutations.iter().try_for_each(|mutation| check_mutation(mutation, rights))?;
         self.reads.iter().try_for_each(|range| rights.check_read(range))?;
-        let mut writes = self.writes.iter().chain(self.added());
-        writes.try_for_each(|range| rights.check_write(range))?;
-        drop(writes);
+        self.writes.iter().try_for_each(|range| rights.check_write(range))?;
+        self.added().try_for_each(|key| rights.check_write(key))?;
         Ok(self)
     }
 
@@ -375,4 +374,32 @@ fn a_tenant_is_not_told_how_much_the_standby_has_received() {
     };
     let shown = FollowProgress::redact(&progress, &Rights::new("own", &Default::default()));
     assert_eq!(shown.map(|it| it.received_bytes), Some(0));
+}
+
+/// With no mutation of the key, it would still falsify the key's sum.
+#[test]
+fn a_tenant_may_list_a_bounded_add_only_where_it_may_write() {
+    use crate::{
+        CommitId,
+        bounded::{BoundedAdd, Margin},
+        tenants::Tenant,
+    };
+    let tenant = Tenant { read: vec!["r".into()], write: vec!["w".into()], ..Tenant::default() };
+    let is_allowed = |key: &'static str| {
+        let commit = Commit {
+            ordinal: 0,
+            run: None,
+            priority: Default::default(),
+            holds_turn: false,
+            tag: None,
+            id: CommitId { client: 1, attempt: 1 },
+            read_version: Version(0),
+            reads: Default::default(),
+            writes: Default::default(),
+            mutations: Default::default(),
+            bounded_adds: vec![BoundedAdd { key: key.into(), amount: 1, margin: Margin::ANY }],
+        };
+        commit.confine(&Rights::new("own", &tenant)).is_ok()
+    };
+    assert_eq!(["r", "w", "x"].map(is_allowed), [false, true, false]);
 }
