@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, ConflictRangesBuilder,
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, Mutation, MutationKind,
     limits::{TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX},
     messages::resolver::AwaitTurn,
 };
@@ -16,7 +16,7 @@ use super::{
     overlay::{Effect, Overlay, StampedKeys},
     read_cache::ReadCache,
     spans::deduplicate,
-    writes::Writes,
+    writes::{Writes, admit},
 };
 use crate::{
     Error, ErrorKind, Key, KeyRange, KeySelector, Options, Result, Value, Version, Versionstamp,
@@ -137,6 +137,31 @@ impl Attempt {
             overlay.make_all_readable();
         }
         Some(overlay)
+    }
+
+    /// `numbers` are the amount, the least result and the most.
+    pub fn add_within(&mut self, key: &[u8], numbers: [i64; 3], options: &Options) -> Result<()> {
+        let (amount, range) = (numbers[0].to_le_bytes(), ConflictRange::Key(key));
+        let mutation = Mutation::new(MutationKind::Add, key, &amount);
+        admit(mutation, options)?;
+        // No option hides the attempt's own writes from its bounds.
+        let options = Options { read_your_writes: true, bypass_unreadable: false, ..*options };
+        let overlay = self.overlay(range, &options);
+        if overlay.as_ref().is_some_and(|it| !it.is_readable(key))
+            || self.writes.unseen.contains(key)
+        {
+            return Err(Error::Unreadable);
+        }
+        let effect = overlay.and_then(|overlay| overlay.effect_on(key).cloned());
+        let is_settled = effect.as_ref().is_some_and(Effect::is_settled);
+        if !self.bounds.push(key, effect, numbers) {
+            self.writes.push_conflict(range);
+            if !is_settled {
+                self.note_read(range);
+            }
+        }
+        self.writes.push(mutation);
+        Ok(())
     }
 
     pub fn known_read_version(&self) -> Option<Version> {

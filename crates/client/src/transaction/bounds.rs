@@ -9,14 +9,12 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    ConflictRange, Mutation, atomic,
+    ConflictRange, atomic,
     bounded::{self, BoundedAdd, Margin},
 };
 
-use super::{
-    attempt::Attempt, overlay::Effect, reads::stored_values, state::CallContext, writes::admit,
-};
-use crate::{Error, Key, MutationKind, Options, Result, cluster::ReadVersion};
+use super::overlay::Effect;
+use crate::{Error, Key, Result, Value};
 
 /// What a bounded add counts toward the size limit, beyond its key and its ordinary add.
 const ADD_BYTES: usize = 24;
@@ -39,50 +37,28 @@ struct Add {
     most: i64,
 }
 
-impl Attempt {
-    pub fn add_within(
+impl Bounds {
+    /// Takes an add that follows the attempt's `effect` on its key, and returns whether it commutes.
+    pub fn push(
         &mut self,
         key: &[u8],
+        effect: Option<Effect>,
         [amount, least, most]: [i64; 3],
-        options: &Options,
-    ) -> Result<()> {
-        let (operand, range) = (amount.to_le_bytes(), ConflictRange::Key(key));
-        let mutation = Mutation::new(MutationKind::Add, key, &operand);
-        admit(mutation, options)?;
-        // No option hides the attempt's own writes from its bounds.
-        let options = Options { read_your_writes: true, bypass_unreadable: false, ..*options };
-        let overlay = self.overlay(range, &options);
-        if overlay.as_ref().is_some_and(|it| !it.is_readable(key))
-            || self.writes.unseen.contains(key)
-        {
-            return Err(Error::Unreadable);
+    ) -> bool {
+        let key = Key::copy_from_slice(key);
+        if !effect.as_ref().is_some_and(Effect::is_settled) && self.sums.len() < bounded::KEYS_MAX {
+            self.sums.entry(key.clone()).or_default();
         }
-        let (effect, key) =
-            (overlay.and_then(|it| it.effect_on(key).cloned()), Key::copy_from_slice(key));
-        let sums = &mut self.bounds.sums;
-        let is_settled = effect.as_ref().is_some_and(Effect::is_settled);
-        if !is_settled && sums.len() < bounded::KEYS_MAX {
-            sums.entry(key.clone()).or_default();
-        }
-        let sum = sums.get_mut(&key).filter(|sum| match &effect {
+        let sum = self.sums.get_mut(&key).filter(|sum| match &effect {
             Some(Effect::Changed(earlier)) => earlier.is_add_of(&sum.to_le_bytes()),
             effect => effect.is_none(),
         });
         let commutes = sum.map(|sum| *sum = sum.wrapping_add(amount)).is_some();
-        if !commutes {
-            self.writes.push_conflict(range);
-            if !is_settled {
-                self.note_read(range);
-            }
-        }
-        self.writes.push(mutation);
-        self.bounds.bytes += key.len() + ADD_BYTES;
-        self.bounds.adds.push(Add { key, effect, commutes, amount, least, most });
-        Ok(())
+        self.bytes += key.len() + ADD_BYTES;
+        self.adds.push(Add { key, effect, commutes, amount, least, most });
+        commutes
     }
-}
 
-impl Bounds {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -100,18 +76,20 @@ impl Bounds {
         self.sums.keys().map(|key| ConflictRange::Key(key))
     }
 
-    /// What the pipeline is to be told, unless a bound is passed at the read version.
-    pub async fn check(
-        self,
-        context: &CallContext,
-        version: &ReadVersion,
-    ) -> Result<Vec<BoundedAdd>> {
-        let unsettled =
-            self.adds.iter().filter(|it| !it.effect.as_ref().is_some_and(Effect::is_settled));
-        let stored =
-            stored_values(context, version, unsettled.map(|add| &add.key).collect()).await?;
-        let listed = |(key, amount)| BoundedAdd { key, amount, margin: Margin::ANY };
-        let mut listed = Vec::from_iter(self.sums.into_iter().map(listed));
+    /// The keys whose stored values decide, some perhaps repeated.
+    pub fn keys_to_read(&self) -> Vec<&Key> {
+        let is_unsettled = |add: &&Add| !add.effect.as_ref().is_some_and(Effect::is_settled);
+        self.adds.iter().filter(is_unsettled).map(|add| &add.key).collect()
+    }
+
+    /// What the pipeline is to be told, unless a bound is passed with those values.
+    pub fn check(&self, stored: &BTreeMap<&Key, Option<Value>>) -> Result<Vec<BoundedAdd>> {
+        let listed = |(key, &amount): (&Key, _)| BoundedAdd {
+            key: key.clone(),
+            amount,
+            margin: Margin::ANY,
+        };
+        let mut listed = Vec::from_iter(self.sums.iter().map(listed));
         for add in &self.adds {
             let value = stored.get(&add.key).cloned().flatten();
             let value = add.effect.iter().fold(value, |value, effect| effect.over(value));

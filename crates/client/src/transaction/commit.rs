@@ -177,7 +177,10 @@ impl Sealed {
                 pin!(async {
                     let bounded_adds = match bounds.is_empty() {
                         true => Vec::new(),
-                        false => Box::pin(bounds.check(&context, &version)).await?,
+                        false => {
+                            let stored = stored_values(&context, &version, bounds.keys_to_read());
+                            bounds.check(&Box::pin(stored).await?)?
+                        }
                     };
                     let read_version = version.clone().get().await?;
                     if !watches.is_empty() {
