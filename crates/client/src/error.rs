@@ -185,10 +185,12 @@ impl BodyError for anyhow::Error {
 pub(crate) struct Rejection {
     pub error: Error,
     pub retry_after: Option<Duration>,
+    /// The commit only had to give way to a turn, and may be sent again as it is.
+    pub gave_way: bool,
 }
 
 impl From<Error> for Rejection {
     fn from(error: Error) -> Self {
-        Self { error, retry_after: None }
+        Self { error, retry_after: None, gave_way: false }
     }
 }

@@ -48,8 +48,8 @@ use ledgerline_protocol::{
     routing::Duty,
     status::ResolverReport,
 };
-use ledgerline_rpc::{Peer, Responder};
-use ledgerline_runtime::{Signal, Tasks, race};
+use ledgerline_rpc::{CallerId, Peer, Responder};
+use ledgerline_runtime::{ClientId, Signal, Tasks, race};
 use lines::Lines;
 use meter::Meter;
 use probes::Prover;
@@ -72,9 +72,10 @@ pub struct Resolver {
     prover: Prover,
     lines: Lines,
     reservations: Reservations,
-    penalties: Penalties,
+    connections: Penalties<CallerId>,
+    clients: Penalties<ClientId>,
     /// For the time that claims in several lines have kept one of those idle.
-    idling: Penalties,
+    idling: Penalties<ClientId>,
     /// How long a turn's version has lately taken to commit.
     commit_time: Cell<Duration>,
     report: RefCell<ResolverReport>,
@@ -107,7 +108,8 @@ impl Resolver {
             prover: Prover::default(),
             lines: Lines::default(),
             reservations: Reservations::default(),
-            penalties: Penalties::new(turns::TURN_BOUNDS.1),
+            connections: Penalties::new(Duration::ZERO),
+            clients: Penalties::new(turns::TURN_BOUNDS.1),
             idling: Penalties::new(turns::TURN_BOUNDS.1),
             commit_time: Cell::default(),
             report: RefCell::default(),

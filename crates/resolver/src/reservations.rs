@@ -2,8 +2,8 @@
 //!
 //! A transaction that reads and writes a reserved range conflicts, and so joins the line. A *blind*
 //! write, to a range that its transaction has not read, never loses a conflict and never stands in
-//! line, but spoils a turn just as well. So it is refused too, as if for overload. Once the holder
-//! has written the range, it stays closed to blind writes for a moment, or every transaction there
+//! line, but spoils a turn just as well. So it is refused too, and its client soon sends it again. Once the holder
+//! has written the range, it stays closed for a moment to blind writes of all of it, or every transaction there
 //! would need three attempts. A holder that does not write it is charged for those it has kept out.
 //!
 //! Any commit can say that it holds a turn. One that comes from another client than the holder is
@@ -33,13 +33,13 @@ use futures::channel::oneshot;
 use ledgerline_protocol::{
     ConflictRange, KeyRange, SYSTEM_BEGIN, Version,
     messages::{
-        proxy::{Abort, Refusal},
+        proxy::Abort,
         resolver::{AwaitTurn, Footprint},
     },
 };
 use ledgerline_runtime::{ClientId, probe};
 
-use super::lines::{Lines, PROMOTED, Reservation};
+use super::lines::{INSISTING, Lines, Reservation};
 
 /// In versions, which are microseconds. A little more than the longest turn.
 const PERIOD: u64 = 1_200_000;
@@ -59,14 +59,14 @@ const SLOW_PERIOD_WAIT_MAX: u64 = 3_500_000;
 /// Any more do not wait, and meet the slow period only by chance.
 const STARVING_CLAIMS_MAX: usize = 64;
 const STARVING_CLAIMS_OF_A_CLIENT_MAX: usize = STARVING_CLAIMS_MAX / 4;
-const _: () = assert!(STARVING_CLAIMS_MAX as u64 <= PROMOTED.0);
+const _: () = assert!(STARVING_CLAIMS_MAX as u64 <= INSISTING.0);
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
 /// A transaction whose writes span this many reserved lines is refused. No turn has so many.
 const LINES_MAX: usize = 2 * AwaitTurn::RANGES_MAX;
 const SENDERS_REMEMBERED: Duration = Duration::from_secs(5);
-/// How long a refused writer is told to wait, and its range stays closed to blind writes.
+/// How long a range stays closed after its turn, and a writer with too many readers to beat is told to wait.
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -200,7 +200,7 @@ impl Reservations {
         let is_still_kept = |range: &&KeyRange| {
             let is_holder = || lines.holder(span(range)).is_some_and(|it| it.may_be(sender));
             let pretends = || sender.is_some() && !is_holder();
-            writes.clone().any(|it| gives_way(it, range))
+            writes.clone().any(|it| gives_way(it, range) && covers(it, range))
                 && (pretends() || read_in(transaction, range).is_none())
         };
         if let Some(range) = recent.iter().map(|(range, _)| range).find(is_still_kept) {
@@ -264,7 +264,7 @@ fn read_and_written(lines: &Lines, transaction: &Footprint) -> Option<KeyRange> 
 pub fn abort_over(range: &KeyRange, transaction: &Footprint) -> Abort {
     match read_in(transaction, range) {
         Some(_) => Abort::Conflict(range.clone()),
-        None => Abort::Refused(Refusal::Overloaded { retry_after: RETRY_AFTER }),
+        None => Abort::Reserved,
     }
 }
 

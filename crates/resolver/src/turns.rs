@@ -9,7 +9,7 @@
 //! Its next turn is *exclusive*, and those newcomers are refused instead: see
 //! [`super::reservations`]. [`super::fairness`] bounds what that may cost them.
 //!
-//! A claim in several lines can keep one idle: while it waits in another, or with a turn that writes
+//! A claim in several lines can keep one idle: while it insists, or with a turn that writes
 //! only another. That is often nobody's fault, so it costs no turns. But a client that has kept a
 //! line idle for a sixth of the time loses its seniority there, and everybody else goes first.
 //!
@@ -31,7 +31,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Feed;
-use ledgerline_runtime::{Instant, Signal, probe, race};
+use ledgerline_runtime::{Signal, probe, race};
 
 use super::{
     Resolver,
@@ -76,11 +76,14 @@ impl Resolver {
                 || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
         };
         let (runtime, caller) = (&self.host.runtime, feed.caller());
-        let credit = |ranges: &[KeyRange]| self.penalties.credit(caller, ranges, runtime.now());
+        let credit = |ranges: &[KeyRange]| {
+            self.connections.credit(caller, ranges, runtime.now())?;
+            self.clients.credit(caller.client, ranges, runtime.now())
+        };
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
-        let asked = self.checked();
+        let (asked, arrival) = (self.checked(), runtime.now());
         let last_took = asked.time_since(*lost_with);
         let mut seniority = request.seniority.max(SENIORITY_MIN);
         // It waits outside of its lines, so others go on, and it pays off its penalty meanwhile.
@@ -93,7 +96,11 @@ impl Resolver {
         }
         credit(ranges)?;
         let place = self.wait_in_lines(&request, seniority, last_took, feed).await?;
-        let held = place.held_with(ranges);
+        if runtime.now() - arrival > request.patience {
+            probe("resolver: a turn came too late for its caller");
+            return None;
+        }
+        let held = place.held();
         let credit = credit(&held)?;
         let (called, checked) = (runtime.now(), self.checked());
         let left = self.reservations.time_left(caller.client, &held, checked);
@@ -104,7 +111,7 @@ impl Resolver {
         if place.is_in_several_lines() {
             let mut idle = place.lines_held_up();
             idle.retain(|it| self.checked_if_written_after(from_ref(it), checked).is_none());
-            self.charge_for_idling(feed, &idle, called);
+            self.idling.charge(caller.client, &idle, runtime.now() - called, runtime.now());
         }
         // Refused blind writers stand in no line, and stay away for longer than the turn.
         let now = runtime.now();
@@ -114,7 +121,7 @@ impl Resolver {
                 None => {
                     probe("resolver: a turn kept writers from a range that it did not write");
                     let lost = (now - called).min(self.quick_turn()) + RETRY_AFTER;
-                    self.penalties.charge_client(caller.client, &[range], lost, now);
+                    self.clients.charge(caller.client, &[range], lost, now);
                 }
             }
         }
@@ -143,21 +150,21 @@ impl Resolver {
         };
         let mut place = self.lines.join(ranges, seniority, claimant)?;
         loop {
-            let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);
-            let call = race((&mut place.called).map(Some), in_the_way);
+            let insists = place.insists.wait_until(|it| *it).map(|()| None);
+            let call = race((&mut place.called).map(Some), insists);
             let call = feed.while_open(call).await.ok()?.transpose().ok()?;
-            if !place.is_in_several_lines() {
+            if call.is_some() && !place.is_in_several_lines() {
                 return Some(place);
             }
             let (began, idle) = (runtime.now(), place.lines_held_up());
-            match self.idling.client_credit(client, &idle, began) {
+            match self.idling.credit(client, &idle, began) {
                 Some(_) if call.is_some() => return Some(place),
                 Some(credit) => {
                     // The lines that it holds up may change, so it looks again now and then.
-                    let change = place.is_in_the_way.wait_until(|it| !*it);
+                    let change = place.insists.wait_until(|it| !*it);
                     let limit = credit.clamp(IDLING_STEPS.0, IDLING_STEPS.1);
                     let is_open = feed.while_open(runtime.timeout(limit, change)).await.is_ok();
-                    self.charge_for_idling(feed, &idle, began);
+                    self.idling.charge(client, &idle, runtime.now() - began, runtime.now());
                     is_open.then_some(())?;
                 }
                 None => break,
@@ -168,14 +175,6 @@ impl Resolver {
         let mut place = self.lines.join(ranges, SENIORITY_LOST, claimant)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
         Some(place)
-    }
-
-    /// Each line is charged by itself, so that a debt in one does not spread to the others.
-    fn charge_for_idling(&self, feed: &Feed<AwaitTurn>, lines: &[KeyRange], since: Instant) {
-        let now = self.host.runtime.now();
-        for line in lines {
-            self.idling.charge_client(feed.caller().client, from_ref(line), now - since, now);
-        }
     }
 
     async fn give_turn(
@@ -205,12 +204,9 @@ impl Resolver {
                 Duration::ZERO
             }
         };
-        self.penalties.charge(
-            caller,
-            held,
-            (runtime.now() - began).saturating_sub(free),
-            runtime.now(),
-        );
+        let (now, charged) = (runtime.now(), (runtime.now() - began).saturating_sub(free));
+        self.connections.charge(caller, held, charged, now);
+        self.clients.charge(caller.client, held, charged, now);
         Some(())
     }
 

@@ -33,6 +33,8 @@ const UNPACED_BYTES_MAX: usize = 1 << 20;
 /// A larger commit fills its own packets, and would delay the round's request behind it.
 const HELD_BYTES_MAX: usize = 32 << 10;
 const LARGE_SILENCE_MAX: Duration = Duration::from_millis(500);
+/// For a commit that has given way to a turn for longer than a quick one takes.
+const SLOW_TURN_WAIT: Duration = Duration::from_millis(50);
 
 type Outcome = Result<Versionstamp, Rejection>;
 
@@ -243,6 +245,7 @@ fn rejection(abort: Abort) -> Rejection {
         // No turn would help.
         Abort::BoundInDoubt => Error::Conflict(None).into(),
         Abort::Locked => Error::Locked.into(),
+        Abort::Reserved => Rejection { gave_way: true, ..overloaded(SLOW_TURN_WAIT) },
         Abort::TooOld => Error::TooOld.into(),
         Abort::FutureVersion => Error::FutureVersion.into(),
         Abort::Refused(Refusal::Unavailable) => Error::Interrupted.into(),

@@ -403,5 +403,5 @@ impl State {
 }
 
 pub(super) fn overloaded(retry_after: Duration) -> Rejection {
-    Rejection { error: Error::Overloaded, retry_after: Some(retry_after) }
+    Rejection { retry_after: Some(retry_after), ..Error::Overloaded.into() }
 }

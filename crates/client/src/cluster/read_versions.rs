@@ -170,8 +170,10 @@ impl ReadVersions {
                 Ok(ordinary) => ordinary,
                 refused => return (refused, None),
             };
-            let turn = await_turn(&this.pipeline, &turn_wait);
-            match this.runtime().timeout(turn_wait.wait_max, turn).await {
+            let (now, patience) = (this.runtime().now(), turn_wait.request.patience);
+            let end = turn_wait.useful_until.map_or(now + patience, |it| it.min(now + patience));
+            let turn = await_turn(&this.pipeline, &turn_wait, end);
+            match this.runtime().timeout(end - now, turn).await {
                 Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
                 _ => {
                     probe("client: went without a turn");
@@ -302,6 +304,11 @@ impl ReadVersions {
     pub async fn has_reached(&self, version: Version, priority: Priority) -> Result<bool> {
         let known = self.early_reads.lock().base(self.runtime().now());
         Ok(known >= Some(version) || self.ask(priority).get().await? >= version)
+    }
+
+    /// How far `version` is behind the newest that the client knows.
+    pub fn age_of(&self, version: Version) -> Duration {
+        self.early_reads.lock().base(self.runtime().now()).unwrap_or(version).time_since(version)
     }
 
     /// Lets early reads be at `version`, which must be committed.

@@ -21,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledgerline_protocol::{Key, KeyRange, Version, messages::resolver::AwaitTurn};
 use ledgerline_rpc::Replies;
-use ledgerline_runtime::race;
+use ledgerline_runtime::{Instant, race};
 
 use super::{
     pipeline::{Pipeline, Proxies},
@@ -39,14 +39,18 @@ pub(crate) struct TurnWait {
     pub lost_at: Vec<Key>,
     /// How long to wait instead, if the resolver has no place in line.
     pub backoff: Duration,
-    pub wait_max: Duration,
+    /// How long it may take from the call to the turn. The resolver gives up that much sooner, so it calls nobody who is about to leave.
+    pub margin: Duration,
+    /// After this, the transaction would time out during its turn.
+    pub useful_until: Option<Instant>,
 }
 
 /// Where a resolver has no place in line, it gives up its earlier turns, backs off, and goes on to the
-/// next. `None` if that leaves it no turn.
+/// next. `None` if that leaves it no turn. None is given after `end`.
 pub(super) async fn await_turn(
     pipeline: &Pipeline,
     turn_wait: &TurnWait,
+    end: Instant,
 ) -> Option<(Version, Turn)> {
     let proxies = pipeline.proxies().await.ok()?;
     let (mut version, mut streams) = (Version(0), Vec::new());
@@ -58,7 +62,9 @@ pub(super) async fn await_turn(
             continue;
         }
         if !resolver.is_cut_off() {
-            let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
+            let left = end - pipeline.runtime().now();
+            let (ordinal, patience) = (proxies.ordinal, left - turn_wait.margin.min(left / 2));
+            let request = AwaitTurn { ordinal, ranges, patience, ..turn_wait.request };
             let mut stream = resolver.peer.stream(&request);
             // A link is watched only while a request is out on it.
             let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());

@@ -13,6 +13,7 @@ use super::{
     bounds::Bounds,
     overlay::Effect,
     reads::{exact_reads, stored_values},
+    retry_delay,
     state::CallContext,
     writes::check_key,
 };
@@ -164,8 +165,8 @@ impl Sealed {
             tag,
             version,
             mut reads,
-            mut writes,
-            mut mutations,
+            writes,
+            mutations,
             bounds,
             mut selectors,
             watches,
@@ -206,9 +207,8 @@ impl Sealed {
                         true => Some(Box::pin(other_site.primary_with_standby()).await?),
                         false => None,
                     };
+                    let mut pauses = retry_delay::pauses_for_a_turn(mutations.packed().len());
                     let outcome = loop {
-                        let spare =
-                            selectors.take().map(|it| (it, writes.clone(), mutations.clone()));
                         let build = |ordinal, run, id| {
                             is_sent = true;
                             Commit {
@@ -219,21 +219,28 @@ impl Sealed {
                                 tag,
                                 id,
                                 read_version,
-                                reads,
-                                writes,
-                                mutations,
+                                reads: reads.clone(),
+                                writes: writes.clone(),
+                                mutations: mutations.clone(),
                                 bounded_adds: bounded_adds.clone(),
                             }
                         };
-                        match (context.cluster().commits.commit(build).await, spare) {
-                            (Err(Rejection { error: Error::Denied(_), .. }), Some(spare)) => {
-                                reads = Box::pin(exact_reads(&context, &version, *spare.0)).await?;
-                                (writes, mutations) = (spare.1, spare.2);
-                                context
-                                    .with_attempt(|it| it.check_history(context.cluster()))??;
+                        match context.cluster().commits.commit(build).await {
+                            Err(Rejection { error: Error::Denied(_), .. })
+                                if let Some(selectors) = selectors.take() =>
+                            {
+                                reads =
+                                    Box::pin(exact_reads(&context, &version, *selectors)).await?
                             }
-                            (outcome, _) => break outcome,
+                            Err(Rejection { gave_way: true, .. })
+                                if let Some(pause) = pauses.next() =>
+                            {
+                                is_sent = false;
+                                context.shared.runtime().sleep(pause).await
+                            }
+                            outcome => break outcome,
                         }
+                        context.with_attempt(|it| it.check_history(context.cluster()))??;
                     };
                     let outcome = match (outcome, paired) {
                         (Ok(stamp), Some(site)) => Box::pin(other_site.settle(stamp, &site)).await,

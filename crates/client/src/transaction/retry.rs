@@ -10,6 +10,8 @@ use crate::{Error, ErrorKind, Pending, Result, cluster::TurnWait};
 
 /// After this long in a line, a transaction tries without a turn, and then takes its place again.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(4);
+/// A turn, and the wait for the commit before it, are each expected to take at most this and twice the last attempt.
+const TURN_MARGIN: Duration = Duration::from_millis(10);
 /// Older losses no longer decide at which resolvers a transaction takes its turn.
 const LOSSES_REMEMBERED: usize = 16;
 
@@ -66,9 +68,16 @@ impl Transaction {
         let lost_at = [&ranges[0].begin].into_iter().chain(earlier);
         let lost_at = lost_at.take(LOSSES_REMEMBERED).cloned().collect();
         let seniority = failed.turn_wait.map_or(version, |turn_wait| turn_wait.request.seniority);
-        let request = AwaitTurn { ordinal: 0, ranges, seniority, is_exclusive, lost_with: version };
-        let wait_max = TURN_WAIT_MAX.min(delay_max);
-        state.attempt.turn_wait = Some(TurnWait { request, lost_at, backoff: delay, wait_max });
+        let patience = TURN_WAIT_MAX.min(delay_max);
+        let request =
+            AwaitTurn { ordinal: 0, ranges, seniority, is_exclusive, lost_with: version, patience };
+        let margin = TURN_MARGIN + 2 * self.shared.cluster().read_versions.age_of(version);
+        let useful_until = state.options.timeout.map(|it| state.begun + it.saturating_sub(margin));
+        if useful_until.is_some_and(|it| it <= self.shared.runtime().now()) {
+            return Ok(delay);
+        }
+        state.attempt.turn_wait =
+            Some(TurnWait { request, lost_at, backoff: delay, margin, useful_until });
         Ok(if has_moved_on { delay } else { Duration::ZERO })
     }
 

@@ -35,3 +35,11 @@ impl Retries {
         }
     }
 }
+
+/// How long a commit of so many `bytes` waits before it is sent again, each time that it has given way to a turn. Most
+/// turns end within these, so its caller sees no error and need not run the transaction again.
+pub(super) fn pauses_for_a_turn(bytes: usize) -> impl Iterator<Item = Duration> {
+    const RESENT_BYTES_MAX: usize = 32 << 10;
+    let millis: &[u64] = if bytes <= RESENT_BYTES_MAX { &[2, 2, 2, 4, 8, 16] } else { &[] };
+    millis.iter().copied().map(Duration::from_millis)
+}

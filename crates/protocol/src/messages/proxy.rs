@@ -126,6 +126,8 @@ pub enum Abort {
     /// These two are as in [`Loss`](super::sequencer::Loss).
     BoundPassed,
     BoundInDoubt,
+    /// The transaction writes keys that it has not read, and at which another has its turn. Most turns end within moments.
+    Reserved,
 }
 
 /// Fences these attempts, and then says for each what became of it. Safe to repeat.

@@ -1,5 +1,7 @@
 //! To resolvers: checks and probes from proxies, and from clients the wait for a turn at a hot range.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -147,6 +149,8 @@ pub struct AwaitTurn {
     /// The read version of the transaction's last failed attempt. Its age tells how long an attempt
     /// takes.
     pub lost_with: Version,
+    /// A turn that comes later is of no use, and is not given.
+    pub patience: Duration,
 }
 
 impl AwaitTurn {
