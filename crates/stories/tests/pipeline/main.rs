@@ -1,6 +1,7 @@
 //! The commit pipeline under large commits, hot keys and overload.
 
 mod bounded_adds;
+mod contention;
 mod deferred_keys;
 mod growing_front;
 mod large_commits;

@@ -94,6 +94,7 @@ fn a_client_that_keeps_taking_turns_over_all_keys_stops_nobody() {
                 seniority: Version(0),
                 is_exclusive: true,
                 lost_with: Version(0),
+                patience: Duration::MAX,
             };
             let database = application(cluster);
             let squat = async |_| loop {
@@ -122,6 +123,7 @@ fn a_client_that_takes_each_turn_on_a_new_connection_stops_nobody() {
                 seniority: Version(0),
                 is_exclusive: true,
                 lost_with: Version(0),
+                patience: Duration::MAX,
             };
             let database = cluster.connect(&cluster.director, machine, Trust::Client);
             database.view().wait_until(Option::is_some).await;
@@ -177,6 +179,7 @@ fn claims_that_are_first_at_a_hot_key_and_wait_elsewhere_stop_nobody() {
                 seniority: Version(0),
                 is_exclusive: false,
                 lost_with: Version(0),
+                patience: Duration::MAX,
             };
             let squat = async |number: u32| {
                 let stay = Duration::from_millis(millis);
@@ -211,6 +214,7 @@ fn turns_that_write_only_elsewhere_do_not_keep_a_hot_key_from_others() {
             seniority: Version(0),
             is_exclusive: false,
             lost_with: Version(0),
+            patience: Duration::MAX,
         };
         let database = application(cluster);
         let squat = async |_| loop {
@@ -285,6 +289,7 @@ fn assert_blind_writers_keep(percent: u32, range: KeyRange) {
             seniority: Version(0),
             is_exclusive: true,
             lost_with: Version(0),
+            patience: Duration::MAX,
         };
         let (squatter, writer) = (application(cluster), application(cluster));
         let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"x")]);
@@ -520,6 +525,7 @@ fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
                     seniority: Version(0),
                     is_exclusive: true,
                     lost_with,
+                    patience: Duration::MAX,
                 };
                 let mut turn =
                     squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
@@ -774,6 +780,7 @@ fn assert_refusals_at_most(per_thousand: usize, written: [&'static str; 2]) {
                     seniority: lost_with,
                     is_exclusive: true,
                     lost_with,
+                    patience: Duration::MAX,
                 };
                 let mut turn =
                     squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
@@ -878,6 +885,7 @@ fn assert_job_commits_beside_a_squatter(lead: Duration, is_exclusive: bool, time
             seniority: Version(0),
             is_exclusive,
             lost_with: Version(0),
+            patience: Duration::MAX,
         };
         let squat = async {
             loop {
@@ -950,6 +958,7 @@ fn assert_user_commits_beside_oldest_claims(keys: &'static [&str], claims: usize
                 seniority: Version(0),
                 is_exclusive: true,
                 lost_with: Version(0),
+                patience: Duration::MAX,
             };
             let mut turn = squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
             let Ok(read_version) = turn.next().await else { continue };

@@ -146,6 +146,7 @@ fn a_tenant_learns_no_other_keys_from_maps_status_probes_or_notices() {
                 seniority: base,
                 is_exclusive: true,
                 lost_with: base,
+                patience: Duration::MAX,
             };
             assert!(matches!(own.rpc().stream(node, &turn).next().await, Err(RpcError::Denied(_))));
             // Most of the nodes relay these.
