@@ -20,6 +20,9 @@ const INIT_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct Init {
     #[command(flatten)]
     cluster: ClusterArgs,
+    /// Succeed, and change nothing, if the cluster is founded already
+    #[arg(long)]
+    if_needed: bool,
 }
 
 impl Init {
@@ -28,6 +31,10 @@ impl Init {
         let mut progress = Progress::default();
         let deadline = Instant::now() + INIT_TIMEOUT;
         while let Err(error) = admin::found(cluster.database.rpc(), &cluster.file).await {
+            if self.if_needed && matches!(error, AdminError::AlreadyFounded) {
+                drop(progress);
+                return Ok(say!("Cluster {} is founded already.", cluster.file.id)?);
+            }
             if !matches!(error, AdminError::Unreachable { .. }) || Instant::now() > deadline {
                 return Err(error.into());
             }

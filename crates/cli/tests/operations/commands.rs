@@ -107,6 +107,7 @@ async fn a_cluster_is_founded_by_hand_and_only_once() {
 
     run(&["init", "--cluster", file]).await.output();
     run(&["init", "--cluster", file]).await.fails_with(&["already"]);
+    assert!(run(&["init", "--if-needed", "--cluster", file]).await.output().contains("already"));
     let shell =
         run(&["shell", "--cluster", file, "--timeout", "60s", "-e", "set a 1; get a"]).await;
     assert_eq!(shell.output(), "1\n");
