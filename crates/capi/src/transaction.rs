@@ -92,7 +92,7 @@ impl Session {
         let connection = database.connection();
         let (client, settings) = (connection.client.begin(), database.defaults());
         client.configure(|options| *options = settings.client);
-        linger::set(connection.client.linger());
+        linger::follow(&connection.client);
         connection.snapshot.iter().for_each(|snapshot| snapshot.apply_to(&client));
         let began = connection.client.runtime().now();
         let attempt = Attempt::new(deadline(&connection, began, &settings));

@@ -88,6 +88,11 @@ impl Database {
         self.connection.cluster.read_versions.linger()
     }
 
+    /// Likewise, while both this client and its proxy are busy enough to stretch their rounds.
+    pub fn stretched_linger(&self) -> std::time::Duration {
+        self.connection.cluster.read_versions.stretched_linger()
+    }
+
     pub fn rpc(&self) -> &Rpc {
         &self.cluster().rpc
     }

@@ -216,6 +216,7 @@ impl Proxy {
             race(self.readers.wait_until(Readers::can_begin_round), race(commits, orders)).await;
             let load_percent = self.host.directives.read(|directives| directives.load_percent);
             pacer.set_interval(rounds::of_proxy(self.routes.proxies.get(), load_percent));
+            pacer.stretch_to(self.stretched_interval());
             pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
             // First, so that the orders are queued before anything is written.
             self.is_round_wanted.set(false);
@@ -232,6 +233,10 @@ impl Proxy {
                 self.tasks.begin(self.clone().commit(transactions));
             }
         }
+    }
+
+    fn stretched_interval(&self) -> Duration {
+        rounds::stretched(self.queue.read(Queue::transactions_under_way))
     }
 
     /// Returns the count of rounds so far.

@@ -188,6 +188,7 @@ impl Proxy {
                     is_confirmed,
                     invites: reader.is_invited,
                     load_percent,
+                    stretched_interval: this.stretched_interval(),
                     storage_lag,
                 };
                 reader.reply.send(&version.clone().map(granted));

@@ -1,7 +1,7 @@
 //! Commits that leave with the next round of read versions, in the same write to the same proxy.
 //!
 //! A packet costs a proxy more than the requests in it. A busy client writes once a round anyway, so with many
-//! proxies its commits wait for that. They wait only while the rounds' pacer does, which is under a millisecond,
+//! proxies its commits wait for that. They wait only while the rounds' pacer does, which is at most two milliseconds,
 //! and never for whatever else holds a round back. So the commits of a client that is not busy do not wait at all.
 
 use std::sync::Arc;

@@ -42,6 +42,7 @@ mod request;
 mod server;
 mod shard_map;
 mod storage;
+mod stretch;
 mod turns;
 mod views;
 mod waiting;

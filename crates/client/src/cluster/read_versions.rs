@@ -36,6 +36,7 @@ use super::{
     early_reads::EarlyReads,
     pipeline::{Pipeline, Proxies},
     read_queue::{Answer, Outcome, ReadQueue},
+    stretch::Stretch,
     turns::{Turn, TurnWait, await_turn},
     waiting::{Round, Waiting},
 };
@@ -125,6 +126,7 @@ pub(crate) struct ReadVersions {
     early_reads: Mutex<EarlyReads>,
     load_percent: AtomicU8,
     long_rounds_until: Mutex<Instant>,
+    stretch: Stretch,
 }
 
 impl ReadVersions {
@@ -141,6 +143,7 @@ impl ReadVersions {
             early_reads,
             load_percent: 0.into(),
             long_rounds_until: Mutex::default(),
+            stretch: Stretch::default(),
         }
     }
 
@@ -165,6 +168,7 @@ impl ReadVersions {
     /// Likewise, and no earlier than the version that comes with its turn at a hot range.
     pub fn ask_in_turn(self: &Arc<Self>, turn_wait: TurnWait, priority: Priority) -> ReadVersion {
         let (this, ordinary) = (self.clone(), self.ask_again(priority));
+        self.stretch.on_turn_wanted(self.runtime().now());
         let version = async move {
             let ordinary = match ordinary.outcome().await {
                 Ok(ordinary) => ordinary,
@@ -226,7 +230,12 @@ impl ReadVersions {
         let gains = priority == Priority::Normal
             && rounds_in_flight < ROUNDS_IN_FLIGHT_MAX / 4
             && self.runtime().now() >= *self.long_rounds_until.lock();
-        ROUND_INTERVAL + if gains { self.linger() } else { LINGER_MAX }
+        let interval = ROUND_INTERVAL + if gains { self.linger() } else { LINGER_MAX };
+        if priority == Priority::Normal { interval.max(self.stretch.interval()) } else { interval }
+    }
+
+    pub fn stretched_linger(&self) -> Duration {
+        self.stretch.linger()
     }
 
     pub fn linger(&self) -> Duration {
@@ -268,16 +277,19 @@ impl ReadVersions {
         };
         let asked = self.runtime().now();
         let answer = self.pipeline.confirmations.read_version(self.runtime(), ask).await;
-        let Granted { version, proof, invites, load_percent, storage_lag, .. } = match answer {
+        let granted = match answer {
             Ok(granted) => granted,
             Err(refused) => return round.answer(&Err(refused), Proof::default(), &self.read_queue),
         };
+        let Granted { version, proof, invites, load_percent, storage_lag, .. } = granted;
         self.load_percent.store(load_percent, Relaxed);
         if priority == Priority::Normal && !invites {
             *self.long_rounds_until.lock() = self.runtime().now() + UNINVITED_FOR;
         }
         if priority == Priority::Normal {
-            self.read_queue.on_version_after(self.runtime().now() - asked);
+            let now = self.runtime().now();
+            self.read_queue.on_version_after(now - asked);
+            self.stretch.on_granted(granted.stretched_interval, round.transactions, now);
         }
         let reads = probes.ranges.iter().count();
         let proven = (0..reads).filter(|&place| proof.holds(place, probes.base, version)).count();

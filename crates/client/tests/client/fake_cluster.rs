@@ -317,6 +317,7 @@ impl World {
             is_confirmed: true,
             invites: false,
             load_percent: 0,
+            stretched_interval: Duration::ZERO,
             storage_lag: Duration::ZERO,
         })
     }

@@ -2,6 +2,9 @@
 //!
 //! A round wakes every log and every storage server, however few commits it has. So rounds are short
 //! while there is CPU to spare, and lengthen as it runs out. The controller says how busy the cluster is.
+//!
+//! Short rounds alone keep a front busy, so its load hardly tells many commits from few. The rounds of a proxy
+//! and of its clients are therefore also *stretched*, by the number of commits that it has under way.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,11 +22,19 @@ const LOAD_PERCENT_LOW: u8 = 50;
 const LOAD_PERCENT_HIGH: u8 = 100;
 const GROWTH: Duration = Duration::from_millis(1);
 const SIZE_GROWTH_DIVISOR: u32 = 4;
+/// Up to 16 commits under way stretch nothing, and 64 give the most (`journal/stretched-rounds.md`).
+const STRETCH_FOR_EACH_COMMIT: Duration = Duration::from_micros(32);
+const STRETCHED_MAX: Duration = Duration::from_millis(2);
 /// Disks, engines and sockets take about this much CPU with each second of an event loop's.
 const CPU_FOR_EACH_BUSY_SECOND: f32 = 1.3;
 
 pub fn of_proxy(proxies: usize, load_percent: u8) -> Duration {
     interval(FOR_EACH_FURTHER_PROXY * (proxies as u32 - 1), load_percent)
+}
+
+/// The interval that a proxy with so many commits under way, and its busy clients, keep at least.
+pub fn stretched(commits: usize) -> Duration {
+    STRETCHED_MAX.min(STRETCH_FOR_EACH_COMMIT * commits.try_into().unwrap_or(u32::MAX))
 }
 
 /// Whether a proxy keeps its orders for its next round, where they share a packet to the sequencer. With few proxies

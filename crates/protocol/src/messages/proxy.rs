@@ -63,6 +63,8 @@ pub struct Granted {
     pub invites: bool,
     /// How busy the cluster is. A client batches more as that rises.
     pub load_percent: u8,
+    /// How far apart a busy client should keep its rounds, for the commits that the proxy has under way.
+    pub stretched_interval: Duration,
     /// How far storage usually is behind the versions that are given out.
     pub storage_lag: Duration,
 }
