@@ -54,7 +54,10 @@ impl Controller {
             }
             let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_NONCRITICAL));
             let (norm, present_norm) = norms.unwrap_or((stall, stall));
-            let limits = Limits { norm, present_norm: present_norm.min(norm), stall, write };
+            let reports = roster.up().map(Member::as_report);
+            let loss_of_load = verdicts::loss_of_load(reports, roster.slow_machines_tolerated());
+            let limits =
+                Limits { norm, present_norm: present_norm.min(norm), stall, write, loss_of_load };
             let mut problems = problems(roster, cluster_state, self.host.address(), &limits, now);
             let is_silent =
                 |it: &&Member| it.down_since.is_some_and(|at| now - at < SILENCE_FROM_LOSS_MAX);

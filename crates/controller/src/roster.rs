@@ -27,7 +27,7 @@ const SETTLE: Duration = Duration::from_secs(1);
 /// Nodes that come and go for longer than this are no longer waited for, since one may never stop.
 const SETTLE_MAX: Duration = Duration::from_secs(10);
 const LOSS_VERDICT_TIME: Duration = Duration::from_secs(10);
-/// See [`Roster::problem_to_avoid`].
+/// See [`Roster::slow_machines_tolerated`].
 const NODES_PER_SLOW_MACHINE: usize = 50;
 /// See [`Roster::is_full`].
 const FULL_REMEMBERED: Duration = Duration::from_secs(30);
@@ -591,10 +591,15 @@ impl Roster {
         }
     }
 
+    /// So many machines may be slow in the same way by faults of their own.
+    pub fn slow_machines_tolerated(&self) -> usize {
+        (self.members.len() / NODES_PER_SLOW_MACHINE).max(COPIES - 1)
+    }
+
     /// The node's problem, unless so many machines have lately been slow in the same way that the
     /// load or the network is to blame. Roles would then only chase whichever look well at the moment.
     pub fn problem_to_avoid(&self, member: &Member) -> Option<Problem> {
-        let tolerated = (self.members.len() / NODES_PER_SLOW_MACHINE).max(COPIES - 1);
+        let tolerated = self.slow_machines_tolerated();
         let is_common = |problem| self.probations.count(Charge::Slow(problem)) > tolerated;
         member.problem.filter(|&problem| !(problem.is_slowness() && is_common(problem)))
     }

@@ -577,6 +577,7 @@ fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
         present_norm: Duration::ZERO,
         stall: Duration::MAX,
         write: Duration::MAX,
+        loss_of_load: None,
     };
     for sequencer in ends {
         let (proxies, resolvers) = Default::default();

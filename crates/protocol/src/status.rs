@@ -218,7 +218,19 @@ pub struct Links {
     pub lossy_peers: u32,
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
+    pub holds: Holds,
+    /// Whether some link has lately carried a heavy load.
+    pub are_loaded: bool,
     pub round_trip: Duration,
+}
+
+/// The probes that lost packets have held up in the last few seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holds {
+    /// Of all probes, without the two worst links.
+    pub share: f32,
+    /// In how many tenths of that time.
+    pub tenths: u8,
 }
 
 /// A connection that was meant for one node, and has reached another.

@@ -64,8 +64,8 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
         if host.controller.read(Option::is_none) && !host.is_coordinator() {
             _ = runtime.timeout(INTERVAL_IDLE, host.controller.wait_until(Option::is_some)).await;
         }
-        if let Some(peer) = prober.borrow_mut().next_peer(runtime.now()) {
-            tasks.spawn(probe_link(host.clone(), peer));
+        if let Some((peer, number)) = prober.borrow_mut().next_peer(runtime.now()) {
+            tasks.spawn(probe_link(host.clone(), peer, number));
         }
         // A node that is short of processor time spends less of it here.
         let least = host.lateness.get() / prober.borrow().links.len().max(1) as u32;
@@ -106,7 +106,7 @@ async fn pad(host: &Host, to: &Peer) -> bool {
 }
 
 /// Ends when the peer has answered, or is no longer wanted.
-async fn probe_link(host: Rc<Host>, peer: Address) {
+async fn probe_link(host: Rc<Host>, peer: Address, number: u64) {
     let (runtime, prober, limit) =
         (&host.runtime, &host.prober, host.timeouts(TIMEOUTS_NONCRITICAL));
     let roles = if prober.borrow().is_bystander { &host.control_rpc } else { &host.rpc };
@@ -157,7 +157,7 @@ async fn probe_link(host: Rc<Host>, peer: Address) {
     let packets = [runtime.packets_to(&peer), theirs];
     let before = std::mem::replace(&mut link.packets, packets);
     match link.works.replace(was_prompt || took < limit) {
-        Some(true) => prober.loss.add(&link.peer.machine, [before, packets], was_held, now),
+        Some(true) => prober.loss.add(&link.peer.machine, [before, packets], number, was_held, now),
         // This node may have been cut off, and what all its links lost meanwhile proves nothing.
         Some(false) => prober.loss.forget(),
         None => {}
@@ -194,12 +194,13 @@ impl Prober {
         }
     }
 
-    /// The peer that has waited longest.
-    fn next_peer(&mut self, now: Instant) -> Option<Address> {
+    /// The peer that has waited longest, and the number of its probe.
+    fn next_peer(&mut self, now: Instant) -> Option<(Address, u64)> {
         let free = self.links.values_mut().filter(|link| !link.is_probe_pending);
         let link = free.min_by_key(|link| link.last_probed)?;
         (link.last_probed, link.is_probe_pending) = (Some(now), true);
-        Some(link.peer.address.clone())
+        self.probes_sent += 1;
+        Some((link.peer.address.clone(), self.probes_sent))
     }
 
     fn interval(&self, now: Instant) -> Duration {
@@ -236,6 +237,8 @@ impl Prober {
             has_lost_packets: self.loss.is_suspected(now),
             lossy_peers: self.loss.lossy_peers(now),
             is_lossy: self.loss.is_lossy(now),
+            holds: self.loss.holds(now),
+            are_loaded: self.loss.is_under_load(now),
             // The least, which no bad peer can raise.
             round_trip: links().filter_map(|link| link.round_trip).min().unwrap_or_default(),
         }

@@ -13,7 +13,7 @@ use std::{
 use ledgerline_protocol::{
     Address, Machine, Process,
     limits::COPIES,
-    status::{NodeReport, Problem},
+    status::{Links, NodeReport, Problem},
 };
 
 use super::timing::OUTLIER_FACTOR;
@@ -24,6 +24,8 @@ pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
 const STALLED_SHARE_MAX: f32 = 0.25;
 /// A transaction that meets a conflict takes about twenty round trips, and must end within ten seconds.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+/// A busy machine drops packets in bursts. A bad link loses them in so many tenths of the time, or more.
+const STEADY_TENTHS: u8 = 7;
 
 pub type Report<'a> = (&'a Process, &'a NodeReport);
 
@@ -54,12 +56,33 @@ pub fn failure_timeout(least: Duration, norm: Duration, log_write: Duration) -> 
     (norm * OUTLIER_FACTOR).max(log_write).min(FAILURE_TIMEOUT_MAX).max(least)
 }
 
+/// If more than `tolerated` machines lose packets under load, on more links than one bad peer explains, load may
+/// be the cause. This is then the share of probes that it holds up: the worst, but for so many machines.
+pub fn loss_of_load<'a>(
+    reports: impl Iterator<Item = Report<'a>>,
+    tolerated: usize,
+) -> Option<f32> {
+    let loses = |links: &Links| links.are_loaded && links.lossy_peers > 1;
+    let mut losing = Vec::from_iter(reports.filter(|(_, report)| loses(&report.links)));
+    losing.sort_by(|(_, a), (_, b)| b.links.holds.share.total_cmp(&a.links.holds.share));
+    let mut seen = BTreeSet::new();
+    let mut machines = losing.iter().filter(|(process, _)| seen.insert(&process.machine));
+    machines.nth(tolerated).map(|(_, report)| report.links.holds.share)
+}
+
+fn loses_packets(Links { is_lossy, holds, .. }: &Links, limits: &Limits) -> bool {
+    let stands_out =
+        |usual| holds.tenths >= STEADY_TENTHS && holds.share >= usual * OUTLIER_FACTOR as f32;
+    *is_lossy && limits.loss_of_load.is_none_or(stands_out)
+}
+
 pub struct Limits {
     pub norm: Duration,
     /// No more than `norm`.
     pub present_norm: Duration,
     pub stall: Duration,
     pub write: Duration,
+    pub loss_of_load: Option<f32>,
 }
 
 /// The problem that a node's own report shows.
@@ -71,7 +94,7 @@ pub fn own_problem(report: &NodeReport, limits: &Limits) -> Option<Problem> {
         Some(Problem::Stalls)
     } else if report.write_wait > limits.write {
         Some(Problem::HungDisk)
-    } else if report.links.is_lossy {
+    } else if loses_packets(&report.links, limits) {
         Some(Problem::PacketLoss)
     } else {
         is_distant(report, limits).then_some(Problem::NarrowLink)

@@ -2,7 +2,8 @@
 //!
 //! A lost packet counts only if it has cost time: on each link, no more losses count than probes were
 //! *held* for a retransmission timeout. A full queue drops bulk data in bursts that TCP repairs at once,
-//! and a stall holds probes without any loss, so neither is taken for a bad link.
+//! and a stall holds probes without any loss, so neither is taken for a bad link. Under load a stall does
+//! both, but to probes in a row, so such a run counts once.
 //!
 //! A bad peer spoils only its own link. So a node blames itself only if it is slow even without its two
 //! worst peers, and over some time, which rules out a brief outage.
@@ -12,7 +13,11 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_protocol::{Machine, limits::COPIES, status::Packets};
+use ledgerline_protocol::{
+    Machine,
+    limits::COPIES,
+    status::{Holds, Packets},
+};
 use ledgerline_runtime::{Instant, probe};
 
 /// How long samples and verdicts last. A node sends at most 600 probes a second, which bounds
@@ -61,7 +66,9 @@ impl Counts {
 struct Sample {
     at: Instant,
     peer: Machine,
-    counts: Counts,
+    probe_number: u64,
+    was_held: bool,
+    lost_packets: i64,
 }
 
 #[derive(Default)]
@@ -72,13 +79,22 @@ pub struct PacketLoss {
     last_losses: BTreeMap<Machine, Instant>,
     /// When a probe was last held.
     last_hold: Option<Instant>,
+    /// As of that time.
+    holds: Holds,
     lossy_until: Instant,
 }
 
 impl PacketLoss {
     /// Takes the counts of this node's connections and of the peer's, at two probes in a row, and whether
-    /// the second was held.
-    pub fn add(&mut self, peer: &Machine, counts: [[Packets; 2]; 2], was_held: bool, now: Instant) {
+    /// the second was held. All the node's probes are numbered as they are sent.
+    pub fn add(
+        &mut self,
+        peer: &Machine,
+        counts: [[Packets; 2]; 2],
+        probe_number: u64,
+        was_held: bool,
+        now: Instant,
+    ) {
         let [before, after] = counts;
         let traffic = [0, 1].map(|way| Traffic::between(before[way], after[way]));
         if traffic.iter().any(|it| it.sent >= PACKETS_PER_LOSS) {
@@ -91,15 +107,12 @@ impl PacketLoss {
         let lost_packets = traffic.iter().map(|it| it.lost).sum();
         while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
         if self.is_suspected(now) {
-            let counts = Counts { probes: 1, held_probes: was_held.into(), lost_packets };
-            self.samples.push_back(Sample { at: now, peer: peer.clone(), counts });
+            let peer = peer.clone();
+            self.samples.push_back(Sample { at: now, peer, probe_number, was_held, lost_packets });
         }
         if was_held {
             self.last_hold = Some(now);
-            if self.is_own_fault() {
-                probe("health: a node loses packets");
-                self.lossy_until = now + WINDOW;
-            }
+            self.judge(now);
         }
     }
 
@@ -108,23 +121,37 @@ impl PacketLoss {
         self.last_hold.is_some_and(|at| now - at < WINDOW) && self.lossy_peers(now) > 1
     }
 
-    fn is_own_fault(&self) -> bool {
+    fn judge(&mut self, now: Instant) {
+        let held = self.samples.iter().filter(|it| it.was_held);
+        let after_a_hold = BTreeSet::from_iter(held.clone().map(|it| it.probe_number + 1));
         let mut links = BTreeMap::<_, Counts>::new();
-        for Sample { peer, counts, .. } in &self.samples {
+        for Sample { peer, probe_number, was_held, lost_packets, .. } in &self.samples {
             let link = links.entry(peer).or_default();
-            link.probes += counts.probes;
-            link.held_probes += counts.held_probes;
-            link.lost_packets += counts.lost_packets;
+            link.probes += 1;
+            link.held_probes += i64::from(*was_held && !after_a_hold.contains(probe_number));
+            link.lost_packets += lost_packets;
         }
         let mut links = Vec::from_iter(links.into_values());
         links.sort_by_key(|link| -link.costly_losses());
         let others = || links.iter().skip(COPIES - 1);
         let losses: i64 = others().map(Counts::costly_losses).sum();
-        let held = self.samples.iter().filter(|it| it.counts.held_probes > 0);
+        let probes: i64 = others().map(|link| link.probes).sum();
         let tenths =
             BTreeSet::from_iter(held.map(|it| it.at.0.div_duration_f64(WINDOW / 10) as u64));
-        losses * PROBES_PER_HOLD >= others().map(|link| link.probes).sum()
-            && losses.min(tenths.len() as i64) >= HOLDS_MIN
+        self.holds =
+            Holds { share: losses as f32 / probes.max(1) as f32, tenths: tenths.len() as u8 };
+        if losses * PROBES_PER_HOLD >= probes && losses.min(tenths.len() as i64) >= HOLDS_MIN {
+            probe("health: a node loses packets");
+            self.lossy_until = now + WINDOW;
+        }
+    }
+
+    pub fn holds(&self, now: Instant) -> Holds {
+        if self.last_hold.is_some_and(|at| now - at < WINDOW) {
+            self.holds
+        } else {
+            Holds::default()
+        }
     }
 
     pub fn forget(&mut self) {
@@ -179,7 +206,7 @@ mod tests {
             let (now, peer) = (Instant(count * WINDOW / pings), count % peers);
             let ((lost, was_held), peer) = (fate(count, peer), Machine::new(peer.to_string()));
             let after = [Packets { sent: 1 + lost, lost }, Packets::default()];
-            loss.add(&peer, [Default::default(), after], was_held, now);
+            loss.add(&peer, [Default::default(), after], count.into(), was_held, now);
         }
         loss.is_lossy(Instant(WINDOW))
     }
@@ -204,6 +231,12 @@ mod tests {
         assert!(!is_lossy(|count, _| lost_if(count % 701 == 700 || count == 0)));
         assert!(!is_lossy(|_, peer| lost_if(peer < 2)));
         assert!(!is_lossy(|count, _| lost_if((1000..1200).contains(&count))));
+    }
+
+    /// Each stall holds a probe on every link, all of which lose bulk data.
+    #[test]
+    fn a_few_stalls_under_load_do_not_count() {
+        assert!(!is_lossy_among(30, 3000, |count, _| (5, count % 600 < 30)));
     }
 
     #[test]

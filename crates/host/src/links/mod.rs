@@ -13,6 +13,7 @@ use self::loss::PacketLoss;
 pub struct Prober {
     pub links: BTreeMap<Address, Link>,
     pub is_bystander: bool,
+    pub probes_sent: u64,
     pub loss: PacketLoss,
 }
 
