@@ -24,7 +24,7 @@ Those of foundings count machines. Of the first 36, 13 failed. The four whose me
 `crates/models/src/order_team` has one team for batches and the order team, and calls `ending` for each decision of a recovery. It must fail with each of twelve flaws.
 Its cases have up to 1.5 million states, and take under a minute of one busy core.
 
-Both teams' states multiply, so in each case with faults one team moves in step. Two cases had no end after two minutes with two bad disks, and run without faults: both teams free, and a payload in two batches.
+Both teams' states multiply, so in each case with faults one team moves in step. Two cases had no end after two minutes with two bad disks, so they meet faults only in random histories: both teams free, and a payload in two batches.
 It leaves out segments, deadlines, refused transactions, and all that follows the seal.
 
 ## Mutants
@@ -59,5 +59,5 @@ We traced five of the run's recoveries. Three followed a strike at two nodes at 
 ## Left as it is
 
 - A log whose disk hangs keeps a small task for each payload or cut that it is asked to sync. Only the 100,000 open requests of a connection bound those, until a recovery drops the log.
-- A restarted log's newest version leaves out its parts. So after a forced recovery, a node that returns with nothing newer than parts joins the new history and erases them.
+- A restarted log's newest version left out its parts. That has [since been fixed](bugs/late-log-drops-parts.md).
 - No run of the suite has an order team on real processes. It needs 16 nodes, and the harness gets six cores there.

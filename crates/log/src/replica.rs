@@ -9,6 +9,7 @@ use std::{
 use futures::{channel::oneshot, future::Shared};
 use ledgerline_protocol::{
     BatchId, BatchNumber, ClusterState, FoundingId, GenerationId, Version,
+    limits::WINDOW_VERSIONS,
     messages::log::{Batch, LogError, Marks, Memory, SealReply, Stripe, Unserved},
 };
 use ledgerline_runtime::{Instant, Signal};
@@ -309,10 +310,13 @@ impl Replica {
         }
     }
 
-    /// The last batch that the log holds, or has heard to be committed.
+    /// The last batch that the log holds, or has heard to be committed. If it spools, it may have parts of
+    /// later ones, which have no version yet or lie unread on its disk. A window's worth covers those.
     pub fn newest_version(&self) -> Version {
         let held = self.batches.borrow().last_key_value().map(|(_, held)| held.version);
-        self.watermark.get().max(self.cuts.end()).version.max(held.unwrap_or_default())
+        let known = self.watermark.get().max(self.cuts.end()).version.max(held.unwrap_or_default());
+        let has_parts = self.spools || !self.left_behind.segments.borrow().is_empty();
+        known.plus(if has_parts { WINDOW_VERSIONS } else { 0 })
     }
 
     /// Includes what is still being written, so once the replica is closed it covers all that will ever be acknowledged.
