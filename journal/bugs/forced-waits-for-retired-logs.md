@@ -15,11 +15,11 @@ The command demands a log of each team of the current generation, but not of the
 **Fix.** The command refuses, and changes nothing, if every store that serves some key would restart before a batch whose retired logs are all silent.
 At first it looked only at the shard map. One of 150 seeds of `--mistake forced` then recovered with other shards stuck before the gap, and with nothing that could be written off.
 If the stores were off while it looked, or neither a controller nor the operator named them, the controller names those logs in `status`, and goes on once one of them is back.
+`history choose` and `read-out` refuse likewise. A stopped node answers no `Holdings`, so the survey itself says what its stores serve, and one check covers all three commands.
 
-**Tests.** `a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers`, `a_recovery_is_not_forced_while_the_only_stores_of_some_keys_need_a_retired_log_that_is_off` and `a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one`.
+**Tests.** `a_history_is_not_chosen_while_its_stores_need_a_retired_log_that_is_off`, `a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers`, `a_recovery_is_not_forced_while_the_only_stores_of_some_keys_need_a_retired_log_that_is_off` and `a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one`.
 
 **What is left.** If those logs are gone for good, the cluster cannot go on, although running stores have the batches in memory.
-`history choose` and reading a history out do not make the command's check.
 
 **Options that lost,** both by reading.
 - A cursor that counts lost logs as refusing would only end the wait, and leave the stores before the gap.

@@ -21,10 +21,7 @@ use ledgerline_protocol::{
     KeyRange, LogSet, Machine, Process, ProtocolRange,
     limits::COPIES,
     lineage::{Branch, BranchKind},
-    messages::{
-        control::{DiskContents, Learn, Survey},
-        storage::Holdings,
-    },
+    messages::control::{DiskContents, Learn, Survey},
     shard_map::SHARDS,
 };
 use ledgerline_rpc::Rpc;
@@ -179,7 +176,6 @@ impl Refounding {
         };
         let absent = Absent::Unanswered { others: others.to_vec() };
         let mut plan = found.force_from(last, kind, Vec::new(), absent)?;
-        found.check_retired_logs(rpc, &plan.cluster_state).await?;
         plan.may_be_clone = plan.supersedes() && !has_stayed;
         plan.add_former_addresses(known.into_iter().chain(&cluster.seeds));
         Ok(plan)
@@ -502,23 +498,13 @@ impl Found {
         Err(not_found("logs", &missing))
     }
 
-    /// Fails if each store with the shard map would restart before a batch of which no log answers. The
-    /// new founding could never serve, and the restart would drop those batches from the stores' memory.
-    async fn check_retired_logs(
-        &self,
-        rpc: &Rpc,
-        planned: &ClusterState,
-    ) -> Result<(), AdminError> {
+    /// Fails if each store with some key would restart before a batch of which no log answers. The new
+    /// founding could never serve that key, and the restart would drop those batches from the stores' memory.
+    fn check_retired_logs(&self, planned: &ClusterState) -> Result<(), AdminError> {
         let silent_after = |number| planned.silent_retired_team(number, |at| self.answers_at(at));
-        if silent_after(BatchId::ORIGIN.number).is_none() {
-            return Ok(());
-        }
-        let request = Holdings { within: KeyRange::ALL };
-        let nodes = || self.0.iter().map(|node| &node.info.process.address);
-        let reports = join_all(nodes().map(|at| call(rpc, at, &request))).await;
-        let stores = nodes().zip(reports.iter()).flat_map(|(at, report)| {
-            let stores = report.iter().flat_map(|it| &it.stores);
-            stores.map(move |store| (at, &store.served, silent_after(store.durable.number)))
+        let stores = self.0.iter().flat_map(|node| {
+            let (at, stores) = (&node.info.process.address, node.stores.iter());
+            stores.map(move |(durable, served)| (at, served, silent_after(durable.number)))
         });
         let (ahead, behind): (Vec<_>, Vec<_>) = stores.partition(|it| it.2.is_none());
         let ahead = joined(ahead.into_iter().flat_map(|it| it.1));
@@ -575,6 +561,7 @@ impl Found {
             let absent = logs.teams.iter().flatten().filter(|log| !self.answers_at(&log.address));
             plan.absent_logs.extend(absent.map(|log| self.name_to_give_up(log)));
         }
+        self.check_retired_logs(&plan.cluster_state)?;
         Ok(plan)
     }
 
@@ -654,6 +641,7 @@ mod tests {
             register: None,
             logs: Default::default(),
             shard_map_parts: Vec::new(),
+            stores: Vec::new(),
             listed_nodes: Vec::new(),
         });
         let refusal = Found(found.into()).check_all_of(&Coordinators::new(1, &members));

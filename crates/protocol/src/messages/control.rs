@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, KeyRange,
-    Machine, NodeId, Process, ProtocolVersion, Standing, StateId, Version, View,
+    Address, Ballot, BatchId, BatchNumber, BootId, ClusterState, FoundingId, GenerationId,
+    KeyRange, Machine, NodeId, Process, ProtocolVersion, Standing, StateId, Version, View,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -72,6 +72,8 @@ pub struct DiskContents {
     pub logs: BTreeMap<(GenerationId, usize), BootId>,
     /// The ranges that reach into the shard map, and that the node's stores may be able to serve.
     pub shard_map_parts: Vec<KeyRange>,
+    /// For each store, the batch after which it would restart, and the ranges that it serves.
+    pub stores: Vec<(BatchId, Vec<KeyRange>)>,
     /// The cluster's list of nodes, as far as this node's store has it on disk.
     pub listed_nodes: Vec<(Address, Machine)>,
 }

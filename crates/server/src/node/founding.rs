@@ -14,7 +14,7 @@ use ledgerline_client::founding;
 use ledgerline_controller::known_nodes::{self, NODES};
 use ledgerline_host::twin_file::TwinFile;
 use ledgerline_protocol::{
-    ClusterState,
+    ClusterState, KeyRange,
     messages::{control::DiskContents, storage::StoreState},
     shard_map::SHARDS,
 };
@@ -161,6 +161,8 @@ impl Node {
         let mut stores = self.storage.holdings(&SHARDS).stores;
         stores.retain(|store| !matches!(store.state, StoreState::SetAside(_)));
         let shard_map_parts = stores.into_iter().flat_map(|store| store.ranges).collect();
+        let stores = self.storage.holdings(&KeyRange::ALL).stores;
+        let stores = stores.into_iter().map(|store| (store.durable, store.served)).collect();
         DiskContents {
             info,
             standing,
@@ -168,6 +170,7 @@ impl Node {
             register,
             logs,
             shard_map_parts,
+            stores,
             listed_nodes,
         }
     }
