@@ -19,6 +19,7 @@ pub fn status(status: &Status) -> Value {
         "available": status.is_fully_available(),
         "healthy": super::is_healthy(status),
         "failures_survivable": status.failures_survivable,
+        "failures_survivable_without_snapshots": status.failures_survivable_without_snapshots,
         "vital_zones": are_zones_known.then_some(&status.vital_zones),
         "waiting_for": status.waiting_for,
         "limited_by": status.limited_by,
