@@ -2,9 +2,9 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use futures::future::join_all;
-use ledgerline_client::Transaction;
-use ledgerline_protocol::{Address, View, status::NodeClass};
+use futures::future::{join, join_all};
+use ledgerline_client::{Error, Transaction};
+use ledgerline_protocol::{Address, Process, View, status::NodeClass};
 use ledgerline_runtime::race;
 
 use ledgerline_sim::{
@@ -12,11 +12,11 @@ use ledgerline_sim::{
     faults::Misbehaviour,
     scenario::Scenario,
     story::Story,
-    world::Latency,
+    world::{Latency, Link},
 };
 use ledgerline_stories::{
     SECOND, application,
-    inspect::{controller, links_between, machine_at, status, view},
+    inspect::{controller, links_between, machine_at, problems, status, view},
     play_in_parallel, seed, stage, stage_on,
 };
 
@@ -199,5 +199,51 @@ fn a_wide_cluster_on_noisy_virtual_machines_keeps_its_roles() {
         };
         let noise = async { _ = join_all(cluster.machines().into_iter().map(noise)).await };
         check_nobody_is_blamed(cluster, story, race(cluster.sleep(20 * SECOND), noise)).await;
+    });
+}
+
+/// Runs `trouble` for each log that holds batches, with the links that leave it, beside 6 MB of commits a second.
+async fn under_heavy_load(cluster: &Cluster, story: &Story, trouble: impl AsyncFn(usize, &[Link])) {
+    cluster.network.limit_queues(SECOND / 50);
+    let (database, before) = (application(cluster), view(story));
+    let load = async |row: u8| loop {
+        let write = database.run(async |tx| {
+            (0..3).for_each(|part| tx.set([b'l', row, part], [0; 100_000]));
+            Ok::<_, Error>(())
+        });
+        write.await.unwrap();
+        cluster.sleep(SECOND / 5).await;
+    };
+    let trouble = async |(place, log): (usize, &Process)| {
+        let from = machine_at(cluster, &log.address).id;
+        let links = cluster.network.machines().into_iter().map(|to| Link { from, to });
+        trouble(place, &Vec::from_iter(links)).await;
+    };
+    let teams = before.cluster_state.generation.iter().flat_map(|it| it.logs.batch_teams());
+    let all = join(join_all(teams.flatten().enumerate().map(trouble)), join_all((0..4).map(load)));
+    race(cluster.sleep(8 * SECOND), async { _ = all.await }).await;
+}
+
+#[test]
+fn under_a_heavy_load_only_a_log_that_loses_far_more_than_its_peers_is_blamed() {
+    stage(machines(6, 22), async |cluster, story| {
+        let (worst, before) = (LOG(&view(story)), story.operator.generation());
+        under_heavy_load(cluster, story, async |place, links| {
+            loop {
+                let percent = if place == 0 { 4 } else { 1 };
+                cluster.network.lose_packets(links, percent);
+                cluster.sleep(SECOND / 20).await;
+                cluster.network.stop_losing_packets(links, percent);
+                cluster.sleep(if place == 0 { Duration::ZERO } else { SECOND / 20 }).await;
+            }
+        })
+        .await;
+        let mut recoveries = status(story).await.recoveries;
+        recoveries.retain(|it| it.generation > before);
+        assert!(
+            matches!(&recoveries[..], [it] if it.reason.starts_with(worst.as_str())),
+            "{recoveries:?}"
+        );
+        assert!(problems(story).await.iter().all(|it| it.0 == worst));
     });
 }

@@ -686,6 +686,69 @@ fn a_history_without_its_shard_map_is_neither_chosen_nor_read_out() {
     });
 }
 
+/// The stores go off just after the logs have moved, so they need the earlier ones, which then stay off.
+#[test]
+fn a_history_is_not_chosen_while_its_stores_need_a_retired_log_that_is_off() {
+    let mut scenario = Scenario::calm(20);
+    scenario.machines[..17].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[17..].fill(vec![NodeClass::Storage]);
+    on_seeds(2, scenario, async |cluster, story| {
+        let (database, machines) = (&story.operator.database, cluster.machines());
+        let logs = || {
+            let team = cluster_state(database).generation.clone().unwrap().logs.teams.remove(0);
+            Vec::from_iter(team.iter().flat_map(|log| cluster.machine_at(&log.address)))
+        };
+        cluster.sleep(20 * SECOND).await;
+        let (founding, retired) = (cluster_state(database).founding.id, logs());
+        let is_among = |these: &[Rc<Machine>], it: &Machine| these.iter().any(|at| at.id == it.id);
+        let disks = Vec::from_iter(machines.iter().map(|it| it.nodes[0].drive.borrow().image()));
+        cluster.sleep(12 * SECOND).await;
+        set(database, "dropped").await.unwrap();
+        let names = retired.iter().map(|it| it.name.clone()).collect();
+        assert!(story.operator.configure(Configure::Exclude(names)).await);
+        while logs().iter().any(|log| is_among(&retired, log)) {
+            cluster.sleep(SECOND / 100).await;
+        }
+        set(database, "dropped").await.unwrap();
+        let late = [&logs()[..3], &machines[18..]].concat();
+        cut_power(cluster, &machines);
+        let (spared, mut forced) = (&retired[1..], Vec::new());
+        for (machine, disk) in machines.iter().zip(&disks) {
+            if !is_among(&late, machine) && !is_among(spared, machine) {
+                machine.nodes[0].drive.borrow_mut().restore(disk);
+                forced.push(machine.clone());
+            }
+        }
+        restore_power(cluster, &forced);
+        seed_with_some_of(cluster, &addresses(&forced));
+        cluster.sleep(5 * SECOND).await;
+        for off in late.iter().chain(spared) {
+            _ = untested::declare_lost(database.rpc(), &cluster.file(), off.name.clone()).await;
+        }
+        cluster.sleep(5 * SECOND).await;
+        carry_out(cluster, plan_force(cluster).await).await;
+        cluster.cut_power(&retired[0]);
+        restore_power(cluster, &late);
+        cluster.sleep(15 * SECOND).await;
+
+        let choose = async || {
+            let (operator, file) = (Operator::new(cluster), cluster.file());
+            let all = addresses(&machines);
+            let histories = Histories::survey(operator.database.rpc(), &file, &all).await;
+            Refounding::choose(&histories.unwrap(), &file, founding)
+        };
+        let refusal = choose().await.err().expect("its stores could never catch up").to_string();
+        assert!(refusal.contains(spared[0].nodes[0].address.as_str()), "{refusal}");
+        restore_power(cluster, spared);
+        cluster.sleep(15 * SECOND).await;
+        let plan = choose().await.unwrap();
+        let nodes = plan.nodes().to_vec();
+        carry_out(cluster, plan).await;
+        seed_with_some_of(cluster, &nodes);
+        assert_reads(&application(cluster), "dropped").await;
+    });
+}
+
 #[test]
 fn a_history_is_not_chosen_unasked_without_a_node_that_only_stores() {
     on_seeds(2, separate_roles(), async |cluster, story| {

@@ -4,13 +4,14 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_client::{Error, Transaction};
-use ledgerline_protocol::{Generation, Process};
+use ledgerline_protocol::{Generation, Process, ProtocolRange, messages::control::Identify};
 use ledgerline_runtime::BLOCK_BYTES;
 use ledgerline_sim::{
     cluster::{Cluster, Machine},
     faults::Misbehaviour,
     scenario::Scenario,
     story::Story,
+    untested::declare_lost,
     world::Link,
 };
 use ledgerline_stories::{
@@ -323,6 +324,43 @@ fn a_forced_recovery_goes_on_without_the_order_team() {
             assert_eq!(stored.unwrap().unwrap(), 1u64.to_le_bytes()[..]);
         });
     }
+}
+
+/// The order team has the only decision on an acknowledged commit, and is off while a recovery is forced.
+#[test]
+fn logs_that_return_with_only_parts_of_dropped_commits_keep_them() {
+    stage(small(), async |cluster, story| {
+        let generation = with_order_team(cluster, story).await;
+        let founding = story.operator.database.rpc().founding();
+        let (links, database) = (links_for_decisions(cluster, &generation), application(cluster));
+        let set = async |tx: Transaction| {
+            tx.set("dropped", "");
+            Ok::<_, Error>(())
+        };
+        database.run(|tx| tx.get("dropped")).await.unwrap();
+        cluster.network.cut(&links);
+        database.run(set).await.unwrap();
+        let (all, late) = (cluster.machines(), machines(cluster, &generation.logs.teams[2]));
+        all.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.network.heal(&links);
+        let others = all.iter().filter(|it| late.iter().all(|log| log.id != it.id));
+        others.for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(5 * SECOND).await;
+        for log in &late {
+            _ = declare_lost(application(cluster).rpc(), &cluster.file(), log.name.clone()).await;
+        }
+        cluster.sleep(5 * SECOND).await;
+        force_recovery(cluster).await;
+        assert_eq!(application(cluster).run(|tx| tx.get("dropped")).await, Ok(None));
+
+        late.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        let rpc = cluster.connect_as_operator(ProtocolRange::OWN).rpc().unaffiliated();
+        for log in &late {
+            let identity = rpc.call(&log.nodes[0].address, &Identify).await.unwrap();
+            assert_eq!(identity.founding, founding, "{} has joined", log.name);
+        }
+    });
 }
 
 #[test]
