@@ -12,5 +12,6 @@ and elections and recoveries of several seconds each followed one another.
 To try next: fewer roles on the other signs of a crowd too, and none on a coordinator's node.
 
 **Test.** `commits_go_on_when_each_node_has_a_small_share_of_a_core`, in `staged/incidents/crowds.rs`, is expected to fail. It goes on to smaller shares, so that it does not pass by chance.
+So is `a_crowd_keeps_a_controller_whose_whole_process_waits_for_a_core`: such a controller sends no [beats](../silence-and-load.md), and is deposed unless the other coordinators are late too.
 
 The guide now states [a minimum](every-node-starved.md), twenty times the share at which this begins.

@@ -80,21 +80,33 @@ async fn flap(cluster: &Rc<Cluster>, machine: &Machine, frozen: Duration, runnin
 
 #[test]
 fn a_crowd_has_few_roles_and_keeps_a_controller_that_waits_for_a_core() {
+    // A scheduler runs the threads that mostly sleep, and keeps a busy one waiting.
+    starve_a_crowds_controller(async |cluster, leader, waiting, running| {
+        loop {
+            leader.processes()[0].stall_event_loop(waiting);
+            cluster.sleep(waiting + running).await;
+        }
+    });
+}
+
+/// Known issue: hidden-crowd.
+#[test]
+#[should_panic(expected = "the controller was deposed")]
+fn a_crowd_keeps_a_controller_whose_whole_process_waits_for_a_core() {
+    starve_a_crowds_controller(flap);
+}
+
+fn starve_a_crowds_controller(
+    starve: impl AsyncFnOnce(&Rc<Cluster>, &Machine, Duration, Duration) + 'static,
+) {
     let (waiting, running) = (SECOND * 3 / 5, SECOND / 20);
     stage(Scenario::calm(100), async move |cluster, story| {
         crowd_on_one_core(cluster, story).await;
         let generation = view(story).cluster_state.generation.clone().unwrap();
         assert_eq!((generation.proxies.len(), generation.logs.teams.len()), (1, 1));
 
-        // A scheduler runs the threads that mostly sleep, and keeps a busy one waiting.
         let (ballot, leader) = (view(story).edition.0, controller(cluster, story));
-        let starve = async {
-            loop {
-                leader.processes()[0].stall_event_loop(waiting);
-                cluster.sleep(waiting + running).await;
-            }
-        };
-        race(cluster.sleep(5 * SECOND), starve).await;
+        race(cluster.sleep(5 * SECOND), starve(cluster, &leader, waiting, running)).await;
         cluster.sleep(SECOND).await;
         assert_eq!(view(story).edition.0, ballot, "the controller was deposed");
     });
