@@ -25,12 +25,15 @@ mod pipeline;
 mod register;
 mod sites;
 mod subscription;
+mod swarm;
 mod twins;
 
 use std::{fmt::Debug, hash::Hash};
 
 use ledgerline_protocol::{Address, BootId, ClusterState, Coordinators, Machine, NodeId, Process};
 use stateright::{Checker, HasDiscoveries, Model};
+
+use self::swarm::Swarm;
 
 /// All that the checker asks of a model.
 trait Checkable:
@@ -46,6 +49,13 @@ trait Checkable:
         let checker = checker.spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
         checker.assert_properties();
+    }
+
+    /// Plays random histories, for a model whose states are too many.
+    fn at_random(self) -> impl Checker<Self> {
+        let steps = if is_full() { 300_000_000 } else { 1_000_000 };
+        let checker = self.checker().threads(threads()).finish_when(HasDiscoveries::AnyFailures);
+        checker.target_state_count(steps).spawn_simulation(0, Swarm).join()
     }
 
     #[track_caller]

@@ -1,3 +1,5 @@
+use stateright::Checker;
+
 use super::{BATCH_TEAM, FRESH_READS, Flaw, NEVER_TAKEN_BACK, ORDER_TEAM, OrderTeam, THREE_COPIES};
 use crate::{Checkable, is_full};
 
@@ -56,6 +58,7 @@ fn cuts_out_of_order_with_restarts() {
 #[test]
 fn a_payload_is_ordered_in_parts() {
     OrderTeam { batches: &[0b1, 0b1], filing: true, ..calm(BATCH_TEAM) }.assert_safe();
+    OrderTeam { batches: &[0b1, 0b1], ..filing(BATCH_TEAM) }.at_random().assert_properties();
 }
 
 #[test]
@@ -73,6 +76,13 @@ fn read_versions_beside_a_recovery() {
 #[test]
 fn both_teams_go_their_own_ways() {
     OrderTeam { in_step: None, ..calm(BATCH_TEAM) }.assert_safe();
+    OrderTeam { in_step: None, ..bad_disks(BATCH_TEAM) }.at_random().assert_properties();
+}
+
+#[test]
+fn random_histories_find_a_commit_that_is_taken_back() {
+    let model = OrderTeam { in_step: None, flaw: Some(Flaw::HoldersDiffer), ..two_payloads() };
+    assert!(model.at_random().discovery(NEVER_TAKEN_BACK).is_some());
 }
 
 fn assert_needed(flaw: Flaw, model: OrderTeam, promise: &'static str) {
