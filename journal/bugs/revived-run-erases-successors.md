@@ -14,5 +14,6 @@ Such a node also erased its copies of snapshots, of which the other run has no r
 
 **Nodes that keep running,** quarantined stores and applications could be misled likewise. So every request to a proxy now names its sender's run, and a proxy of any other refuses it. That alone stops the bug, but the two rules above stay, since an erasure cannot be undone.
 
-**Tests.** That story, and `a_node_that_boots_beside_another_run_erases_no_shard_and_no_snapshot`, which stages it on every seed. The mutants are `run-revived-assigns` and `run-revived-ends-snapshots`, each of which also removes the check at the proxy.
-For that alone there are `a_revived_run_gives_no_read_version_to_one_who_knows_the_later_run` and `run-revived-serves-successors`.
+**Tests.** That story, and `a_node_that_boots_beside_another_run_erases_no_shard_and_no_snapshot`, which stages it on every seed.
+`a_node_that_no_controller_has_admitted_erases_no_shard_and_no_snapshot` catches the mutants `run-revived-assigns` and `run-revived-ends-snapshots`. A store in quarantine does not wait for a controller.
+For the check at the proxy there are `a_revived_run_gives_no_read_version_to_one_who_knows_the_later_run` and `run-revived-serves-successors`.

@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     messages::{
         control::{Configure, GetStatus},
         proxy::{GetReadVersion, Refusal},
+        storage::Holdings,
     },
     status::{NodeClass, NodeStatus, Role, Status},
 };
@@ -22,7 +23,11 @@ use ledgerline_sim::{
     world::DiskImage,
 };
 use ledgerline_stories::{
-    SECOND, application, disks::images, inspect::status, stage_at_length, stage_at_length_on,
+    SECOND, application,
+    disks::images,
+    inspect::{links_between, machine_at, status, view},
+    owners::users_shard,
+    stage_at_length, stage_at_length_on,
 };
 
 use super::other_runs::{expect, restart_all_with, restart_with, set, waiting_for};
@@ -246,6 +251,45 @@ fn a_node_that_boots_beside_another_run_erases_no_shard_and_no_snapshot() {
         let snapshot = application(cluster).snapshot("s").await.unwrap();
         let read = story.within(20 * SECOND, "keep a snapshot", snapshot.begin().get("k")).await;
         assert_eq!(read, Ok(Ok(Some("new".into()))), "the snapshot is gone");
+    });
+}
+
+/// The proxies are of the node's own run and answer it, so only its wait for a controller holds it back.
+#[test]
+fn a_node_that_no_controller_has_admitted_erases_no_shard_and_no_snapshot() {
+    let mut scenario = Scenario::calm(24);
+    scenario.machines[..15].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[15..].fill(vec![NodeClass::Storage]);
+    stage_at_length(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        set(database, "old").await;
+        cluster.sleep(20 * SECOND).await;
+        database.create_snapshot("s", KeyRange::USER, 20 * SECOND).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let coordinators = view(story).cluster_state.coordinators.clone();
+        let owners = users_shard(story).await.owners;
+        let owner = owners.iter().find(|it| !coordinators.includes(&it.address)).unwrap();
+        let machine = machine_at(cluster, &owner.address);
+        let node = &machine.nodes[0];
+        let has_rows_and_snapshot = async || {
+            let report = database.rpc().call(&node.address, &Holdings { within: KeyRange::USER });
+            let has_rows = report.await.unwrap().stores.iter().any(|it| !it.ranges.is_empty());
+            (has_rows, !node.drive.borrow().saved_snapshots().is_empty())
+        };
+        assert_eq!(has_rows_and_snapshot().await, (true, true));
+        cluster.take_down(node);
+        assert!(story.operator.configure(Configure::Exclude(vec![machine.name.clone()])).await);
+        cluster.sleep(6 * SECOND).await;
+
+        let others = coordinators.addresses().map(|it| machine_at(cluster, it).id);
+        let links = links_between(&machine, others);
+        cluster.network.cut(&links);
+        cluster.bring_up(node);
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(has_rows_and_snapshot().await, (true, true));
+        cluster.network.heal(&links);
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(has_rows_and_snapshot().await, (false, false));
     });
 }
 
