@@ -88,7 +88,7 @@ pub fn spoil_coordinator(rig: &mut Rig) -> Result<()> {
             holders.len() >= COORDINATORS && !holders.contains(&victims[0])
         })?;
         rig.await_status("two more machines can be lost", |_, status| {
-            status.failures_survivable >= 2
+            status.failures_survivable() >= 2
         })?;
         rig.kill(&coordinators[1..3]);
         rig.demand_service(Promise::FailuresSurvivable, "without three of the old coordinators")

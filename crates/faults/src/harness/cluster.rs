@@ -26,7 +26,8 @@ pub struct Status {
     pub available: bool,
     pub healthy: bool,
     pub generation: u64,
-    pub failures_survivable: usize,
+    failures_survivable: usize,
+    failures_survivable_without_snapshots: Option<usize>,
     pub nodes: Vec<NodeStatus>,
     pub upgrading_to: Option<u32>,
     #[serde(default)]
@@ -37,6 +38,13 @@ pub struct Status {
     pub waiting_for: serde_json::Value,
     #[serde(default)]
     pub limited_by: serde_json::Value,
+}
+
+impl Status {
+    /// Leaves out snapshots, whose copies are not made up. Earlier releases never count them.
+    pub fn failures_survivable(&self) -> usize {
+        self.failures_survivable_without_snapshots.unwrap_or(self.failures_survivable)
+    }
 }
 
 #[derive(Debug, Deserialize)]

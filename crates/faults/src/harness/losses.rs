@@ -91,7 +91,7 @@ pub fn take_status_at_its_word(rig: &mut Rig, first: usize) -> Result<()> {
         );
         return Ok(());
     };
-    let claim = status.failures_survivable;
+    let claim = status.failures_survivable();
     rig.note(format!("status says that {claim} more can be lost"));
     rig.status = Some(status);
     let mut victims = rig.victims((claim + 1).min(rig.all().len()));
@@ -144,7 +144,7 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
     let spare = (shape.machines - 4).min(2);
     let needs_fallback_servers = shape.storage_machines() == 3;
     rig.await_status("a dead machine's shards were copied", |_, status| {
-        status.failures_survivable >= spare
+        status.failures_survivable() >= spare
             && !(needs_fallback_servers && status.fallback_servers.is_empty())
     })?;
     rig.destroy(&victims[1..=spare])?;

@@ -299,8 +299,8 @@ impl Rig<'_> {
         let all_up = self.cluster.nodes().all(|node| is_up(&node.address));
         let is_sound = match self.cluster.machines.len() {
             // Commits need three machines, so in a small cluster this number says little about copies.
-            count @ ..5 => status.healthy && status.failures_survivable >= count - 3,
-            _ => status.failures_survivable >= 2,
+            count @ ..5 => status.healthy && status.failures_survivable() >= count - 3,
+            _ => status.failures_survivable() >= 2,
         };
         status.available && is_sound && all_up
     }
