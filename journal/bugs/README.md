@@ -17,6 +17,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [full-front-does-not-part](full-front-does-not-part.md) | A lone front that is nearly saturated could get no further proxy | fixed |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy | fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
+| [hot-range-leaves-servers-idle](hot-range-leaves-servers-idle.md) | Some servers get far less than their share of a hot range | open |
+| [late-log-drops-parts](late-log-drops-parts.md) | After a forced recovery, a returning log erased the parts of dropped commits | fixed |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit could be too old on every attempt | partly fixed |
 | [lone-map-holder-hangs-client](lone-map-holder-hangs-client.md) | A client waited for good for the only holder of the shard map that was up, if its disk hung | fixed |

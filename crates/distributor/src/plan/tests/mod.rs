@@ -35,7 +35,7 @@ fn assert_healthy(model: &mut Model) {
 fn assert_even(totals: &[u64], tolerance: f64) {
     let mean = totals.iter().sum::<u64>() as f64 / totals.len() as f64;
     let is_near = |total: &u64| (*total as f64 / mean - 1.0).abs() <= tolerance;
-    assert!(totals.iter().all(is_near), "{totals:?}");
+    assert!(totals.iter().all(is_near), "uneven: {totals:?}");
 }
 
 fn assert_at_rest(model: &mut Model) {

@@ -33,12 +33,24 @@ fn copied_under_a_jumping_load(mut model: Model, seconds: u64) -> u64 {
     model.copied_bytes - before
 }
 
-#[test]
-fn a_hot_range_is_spread_without_upsetting_the_bytes() {
+fn after_a_hot_range() -> Model {
     let mut model = short_of_time(16);
     model.cells[..CELLS].iter_mut().for_each(|cell| cell.reads = 5);
     model.cells[700..760].iter_mut().for_each(|cell| cell.reads = 500);
     model.run(60);
+    model
+}
+
+/// Known issue: hot-range-leaves-servers-idle.
+#[test]
+#[should_panic(expected = "uneven")]
+fn every_server_gets_its_share_of_a_hot_range() {
+    assert_even(&after_a_hot_range().totals(|cell| cell.reads), 0.2);
+}
+
+#[test]
+fn a_hot_range_is_spread_without_upsetting_the_bytes() {
+    let mut model = after_a_hot_range();
     assert_none_overworked(&model);
     assert_even(&model.totals(|cell| cell.bytes), 0.2);
     assert_at_rest(&mut model);
