@@ -223,3 +223,40 @@ impl Writer {
         Ok(writer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{budget::Budget, checkpoint::StoredPartition, index::Scan, twin::setting};
+    use super::*;
+    use crate::{Direction, Limit, SimpleBatch};
+
+    /// The last partition's records outgrow the memory and are flushed, before replay reaches the middle one's row.
+    #[test]
+    fn a_partition_that_only_seems_empty_during_replay_gets_its_rows() {
+        let folder = Arc::default();
+        let open = |bytes| Store::open(setting(&folder, Budget::new(bytes, 0)), None).unwrap();
+        let store = open(1 << 30);
+        let write = |keys: Vec<String>| {
+            let rows = keys.into_iter().map(|key| (key.into(), Some(vec![0; 20]))).collect();
+            store.write(&SimpleBatch { clears: Vec::new(), rows }, &[]).unwrap();
+        };
+        (0..40).for_each(|batch| write((0..1000).map(|row| format!("c{batch}/{row}")).collect()));
+        write(vec!["b".into()]);
+        store.make_durable().unwrap();
+        let last = store.writer.lock().journal.last;
+        drop(store);
+
+        let mut checkpoint = Checkpoint::read(&*folder, Condition::Sound).unwrap().unwrap();
+        let starts: [(&[u8], _); 3] = [(b"b", last + 1), (b"c", last), (KEY_END, 1)];
+        let empty = |(end, replay_from): (&[u8], _)| StoredPartition {
+            end: end.into(),
+            replay_from,
+            runs: Vec::new(),
+        };
+        checkpoint.partitions = starts.map(empty).into();
+        checkpoint.write(&*folder).unwrap();
+        let scan =
+            Scan(b"b".to_vec()..b"c".to_vec(), Direction::Forward, Limit { rows: 9, bytes: 999 });
+        assert_eq!(open(1 << 20).index.answer(&scan).unwrap().iter().count(), 1);
+    }
+}

@@ -22,7 +22,7 @@ use ledgerline_protocol::{
         control::{Configure, Identify},
         log::{ChunkedCommit, Subscribe},
         sequencer::GetWatermark,
-        storage::{Fetch, Get, Holding, Holdings},
+        storage::{Fetch, Get, Holding, Holdings, StoreState},
     },
     status::NodeClass,
 };
@@ -1519,6 +1519,30 @@ fn a_store_whose_dropped_history_had_leapt_gives_no_copy_of_it() {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
         let database = force_recovery_past(cluster, story, &ahead).await;
         assert_first_copy_is_of_what_was_kept(cluster, &database, &ahead).await;
+    });
+}
+
+/// Other servers go by that report to erase their own rows.
+#[test]
+fn a_store_of_a_dropped_history_is_never_reported_as_sound_or_as_newer_than_others() {
+    play(ten_machines(), async |cluster, story| {
+        let leap = Version(1 << 55);
+        let ahead = leave_a_store_ahead(cluster, story, Some(leap)).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
+        cluster.restore_power(&ahead);
+        let (request, mut was_unserved) = (Holdings { within: KeyRange::ALL }, false);
+        for _ in 0..2000 {
+            let report = database.rpc().call(&ahead.nodes[0].address, &request).await;
+            for store in report.into_iter().flat_map(|it| it.stores) {
+                assert!(store.durable.version < leap || store.sound.is_empty(), "{store:?}");
+                if store.state == StoreState::Unserved {
+                    assert!(store.versions.iter().all(|it| it.1 < Some(leap)), "{store:?}");
+                    was_unserved = true;
+                }
+            }
+            cluster.sleep(SECOND / 1000).await;
+        }
+        assert!(was_unserved);
     });
 }
 

@@ -424,8 +424,10 @@ fn a_folder_is_upgraded_only_once_the_old_release_has_stopped_and_then_before_th
         restart(&nodes[0], old).await;
         assert!(answers(&nodes[0]).await, "a node that was upgraded too early cannot go back");
 
-        nodes.iter().for_each(|node| cluster.take_down(node));
+        nodes[1..].iter().for_each(|node| cluster.take_down(node));
         restart(&nodes[0], ProtocolRange::OWN).await;
+        let new = cluster.connect_as_operator(ProtocolRange::OWN);
+        new.rpc().peer(&nodes[0].address).ping().await.unwrap();
         restart(&nodes[0], old).await;
         assert!(!answers(&nodes[0]).await, "the old release runs on an upgraded folder");
         Ok(())

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
         control::Configure,
         storage::{Get, Holdings},
     },
+    status::NodeClass,
 };
 use ledgerline_runtime::race;
 
@@ -228,6 +229,27 @@ fn damage_the_only_owner(seed: u64) {
 
 /// Two owners are lost. One destination has its copy, and goes away. The third owner outlives it
 /// for as long as the destination keeps its place, or for half a minute.
+/// Other machines could take its place, but none of them can get a copy.
+#[test]
+fn a_destination_that_is_away_keeps_its_place_beside_one_live_copy() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let [first, second] = spares else { unreachable!() };
+        let cut_off = |machine: &Machine| {
+            let sources = owners.iter().chain([first]).map(|it| it.id);
+            cluster.network.cut(&links_between(machine, sources));
+        };
+        cut_off(second);
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.sleep(TIME_LIMIT / 2).await;
+        cluster.cut_power(first);
+        (0..2).for_each(|_| cut_off(&cluster.add_machine(&[NodeClass::Storage])));
+        for _ in 0..300 {
+            assert!(users_shard(story).await.assignees().any(|it| it.machine == first.name));
+            cluster.sleep(SECOND / 10).await;
+        }
+    });
+}
+
 #[test]
 fn a_destination_with_a_copy_is_not_replaced_on_the_word_of_the_last_owner() {
     with_owners_and_spares(async |cluster, story, owners, spares| {

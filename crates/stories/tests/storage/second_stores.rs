@@ -239,6 +239,24 @@ fn a_disk_that_damages_every_store_keeps_few_and_goes_on_serving_the_first() {
 }
 
 #[test]
+fn with_many_stores_in_quarantine_the_next_waits_to_join_them() {
+    while_all_rebuild(&[], async |cluster, _| {
+        destroy_the_other_replicas(cluster);
+        let node = &cluster.nodes()[0];
+        let count = || node.drive.borrow().quarantined_stores().len();
+        cluster.take_down(node);
+        let image = node.drive.borrow().image();
+        (count()..4).for_each(|_| node.drive.borrow().add_to_quarantine(&image));
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        cluster.bring_up(node);
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(count(), 4);
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(count(), 5);
+    });
+}
+
+#[test]
 fn many_stores_in_quarantine_are_discarded_on_the_word_of_two_other_replicas() {
     stage_at_length(Scenario::calm(3), async |cluster, _| {
         let node = &cluster.nodes()[0];
