@@ -56,3 +56,24 @@ Holding commits for the client's round costs a millisecond for nothing that we c
 | **A proxy's commits under way** | Chosen. Longer rounds add to that number, but at 18,000 a second only by a third of a commit for each, so it settles. A slow disk or a far log raises it too, and 2 ms then matters little |
 
 A client stretches only by 0.3 ms for each transaction of its last round, so a light one does not wait for company that never comes.
+
+## In a wide cluster
+
+Only the cost model has run it: `ledgerline-sim --seed 1 --nodes 180 --clients 50 --rate 100000 --round-trip 4000 --data 400 --length 150`, once each, with ten proxies.
+
+| | 3635a418 | stretched |
+|---|---|---|
+| a proxy's sends; receives a second | 29,700; 22,000 | 23,300; 18,000 |
+| a client's | 8,900; 10,500 | 7,600; 9,000 |
+| a storage server's | 2,950; 4,300 | 2,660; 4,000 |
+| cores: servers; clients | 44.0; 29.9 | 41.3; 27.5 |
+| a save's median, ms | 34.2 | 34.3 |
+
+**Not taken:** with 22 proxies, [clients that follow the proxy's own 3.1 ms](patches/clients-follow-many-proxies.patch) spared it another 11% of its sends. But a save's median rose from 54 to 62 ms, in one modelled run each whose clients were nearly full.
+
+## What is left
+
+`perf` on a busy machine, with rounds as full as at 18,000 a second, found no more large item. In memory, the kernel has 40% of the servers' time, copying 7%, comparing keys 4%, and no other function 1.5%.
+In the clients the kernel has under a fifth. The load generator with its record layer has a third, and the library 45%, in which no function has over 3% of the whole.
+
+Beyond memory, with three storage nodes at 4,000 a second, the largest were in µs a save: the collector's walk of the index, 15; searches of its layers and leaves, 20; merging leaves, 9; and page faults and giving pages back, about 20 in all, since nodes of 256 MiB keep no large block.
