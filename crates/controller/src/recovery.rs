@@ -73,7 +73,7 @@ enum AttemptError {
     Fault(Address, String),
     /// A new log failed to get a batch of the tail from these old logs, which may be the ones at
     /// fault.
-    Tail(Vec<Address>, Address, String),
+    Tail(Vec<Address>, BatchNumber, Address, String),
     /// Nothing can be done until the cluster changes. No log has heard of the attempt.
     Waiting(String),
 }
@@ -148,14 +148,16 @@ impl Controller {
                 suspect_logs.drain(..suspect_logs.len().saturating_sub(COPIES - 1));
             }
             let advice = match &outcome {
-                Err(AttemptError::Tail(holders, ..)) if timeouts >= ADVISE_AFTER_TIMEOUTS => {
-                    self.advice_on(cluster_state, holders)
+                Err(AttemptError::Tail(holders, number, ..))
+                    if timeouts >= ADVISE_AFTER_TIMEOUTS =>
+                {
+                    self.advice_on(cluster_state, holders, *number)
                 }
                 _ => String::new(),
             };
             match outcome {
                 Ok(prepared) => return prepared,
-                Err(AttemptError::Fault(node, fault) | AttemptError::Tail(_, node, fault)) => {
+                Err(AttemptError::Fault(node, fault) | AttemptError::Tail(.., node, fault)) => {
                     probe("controller: an attempt to recover failed");
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
                     self.waiting_for
@@ -176,14 +178,21 @@ impl Controller {
         }
     }
 
-    /// What to tell an operator when the `holders` of a batch do not hand it over.
-    fn advice_on(&self, cluster_state: &ClusterState, holders: &[Address]) -> String {
+    /// What to tell an operator when the `holders` of batch `number` do not hand it over.
+    fn advice_on(
+        &self,
+        cluster_state: &ClusterState,
+        holders: &[Address],
+        number: BatchNumber,
+    ) -> String {
         let old = cluster_state.generation.as_ref().map(|it| self.relocated(&it.logs));
         let logs = old.iter().flat_map(|old| old.teams.iter().flatten());
         let holders = Vec::from_iter(logs.filter(|log| holders.contains(&log.address)));
         match holders.len() {
             1..COPIES => format!(". {}", ledgerline_host::advice::repair_or_declare_lost(&holders)),
-            _ => String::new(),
+            _ => holders.first().map_or_else(String::new, |log| {
+                format!(". It may need {}", describe_unreadable(&log.address, number))
+            }),
         }
     }
 
@@ -643,7 +652,9 @@ impl Controller {
             let team = &new.teams[new.team_of(batch_id.number)];
             let copied = try_join_all(team.iter().map(|log| self.call_log(log, &inherit, limit)));
             copied.map_ok(drop).map_err(move |error| match error {
-                AttemptError::Fault(log, fault) => AttemptError::Tail(inherit.holders, log, fault),
+                AttemptError::Fault(log, fault) => {
+                    AttemptError::Tail(inherit.holders, inherit.batch.number, log, fault)
+                }
                 other => other,
             })
         };
