@@ -1,6 +1,6 @@
 # Overload, priorities and lag
 
-**As it stands:** a rate limiter in each proxy holds back read versions, those of batch priority first. It keeps the controller's *backlog* near 40 ms and, while some part is saturated,
+**As it stands:** replaced by [the one admission rule](one-admission-rule.md). Until then, a rate limiter in each proxy holds back read versions, those of batch priority first. It keeps the controller's *backlog* near 40 ms and, while some part is saturated,
 the *queueing delay* of commits near 8 ms (`pacing/rate_limiter.rs`, `pacing/queueing_delay.rs`). A client holds back new transactions while it has 2,048 reads in flight ([once 512](client-cpu.md#the-storm)). Large commits are spaced out [if they hold others up](bulk-transport.md), and the largest go [in chunks](large-commits.md).
 The runs below are of [the earlier pipeline](commit-pipeline.md), in which every commit waited for the slowest log.
 

@@ -1,6 +1,6 @@
 # One cost, and a fair queue
 
-**As it stands:** a proxy charges each request to its principal by one cost function, and every rate limiter serves a weighted fair queue (`pacing/fair_queue.rs`).
+**As it stands:** replaced by [the one admission rule](one-admission-rule.md). Until then, a proxy charges each request to its principal by one cost function, and every rate limiter serves a weighted fair queue (`pacing/fair_queue.rs`).
 A commit that costs more than its *allowance* waits at one limiter, which gets only spare capacity. The heavy hitter stays, as one account. A [tenant's](tenants.md) weight is its share, and any other's is 1.
 
 ## The problem

@@ -6,7 +6,7 @@
 ## Worst first
 
 1. **No gain in rate is shown at full size.** [The table](where-the-time-goes.md#with-the-order-team) has the causes: a log's thread fills with its subscribers, and admission then holds everybody back. The skeleton too missed the peak on those hosts. At half size a save took 79 ms at best, against the skeleton's 35.
-2. **The one admission rule did not land.** It is [a patch](patches/one-admission-rule.patch), with its own journal entry inside. It gets 78 to 81% of the top rate with timeouts, starves batch work, has more code than today, and fails three of its own tests. So overload collapses as before. It also fixes two faults that remain: the C library keeps its timeouts from the client, and relayed requests lose their tenant.
+2. **[The one admission rule](one-admission-rule.md) has not run at full size.**
 3. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. A standby that is detached while out of reach keeps its old rights. After a forced recovery, a returning node that has only unfiled parts erases them. `history choose` lacks the check that `force-recover` has gained. held-logs-not-copied, moved-coordinator-is-needed and a read-only restore beside an expiry are not fixed.
 4. **Five fault tests are weaker,** in bold below.
 5. **The failure detector is not yet one rule,** and has as much code as before. `slow_sequencer` and the crowd of handshakes still fail, on a loaded host. At full size it blamed three machines during the load. Losing the sequencer with the next spare can take 600 ms.

@@ -79,7 +79,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [set-aside-half-moved](set-aside-half-moved.md) | A power cut while a store was being set aside hid it from `salvage` | fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | partly fixed |
-| [floods-lengthen-tenants-tails](floods-lengthen-tenants-tails.md) | Beside a flood, a quiet tenant keeps most of its commits, but not its p99 | open |
+| [floods-lengthen-tenants-tails](floods-lengthen-tenants-tails.md) | Beside a flood, a quiet tenant keeps most of its commits, but not its p99 | partly fixed |
 | [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | fixed |
 | [balancing-never-rests](balancing-never-rests.md) | Loads that changed faster than shards moved were chased for ever | fixed |
 | [forced-waits-for-retired-logs](forced-waits-for-retired-logs.md) | A forced recovery waited in silence if the stores needed a retired generation whose logs were all gone. It is now refused, and still cannot do without them | partly fixed |
@@ -209,7 +209,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
 | [logs-keep-what-they-read](logs-keep-what-they-read.md) | A log kept large batches that it had read back, beyond its memory budget | fixed |
-| [lone-client-paced](lone-client-paced.md) | One request of a node had the only client's larger commits paced for two seconds. Light work of another client still does | partly fixed |
+| [lone-client-paced](lone-client-paced.md) | One request of a node had the only client's larger commits paced for two seconds | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | partly fixed |

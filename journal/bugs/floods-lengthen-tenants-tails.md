@@ -1,6 +1,6 @@
 # floods-lengthen-tenants-tails
 
-**As it stands:** open. Beside a flood, a quiet tenant should keep 95% of its commits, at under twice its p99. It keeps the commits beside most floods, and the p99 beside hardly any. No answer is wrong.
+**As it stands:** partly fixed by [the one admission rule](../one-admission-rule.md), which has the figures. A flood is known only once it has saturated the cluster, and what it has sent by then must still be served. The rest is of the rules before it.
 
 **How it showed.** In the stories of `tenant_floods.rs`, on one seed. The quiet tenant makes 800 commits in 4 s, with a p99 of 2.3 ms. The other has 1,000 workers on 20 hosts, and nodes take 200 µs for a kilobyte.
 

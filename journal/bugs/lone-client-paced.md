@@ -1,6 +1,6 @@
 # lone-client-paced
 
-**As it stands:** partly fixed. Neither the nodes' own requests nor a monitor's get an ordinary application paced. More than a few requests a second of other clients still do. No answer is wrong.
+**As it stands:** fixed by [the one admission rule](../one-admission-rule.md), which paces no client for another's few requests. The rest is of the rules before it.
 
 **How it showed.** With `ledgerline-bench quillbox --tls --rate 15000`, a save's p99 was 0.7 to 2.2 s in five short steps of nine. Syncs were as fast as ever.
 `--timeline` showed about 1,000 saves a second missing for two seconds in every ten.

@@ -1,6 +1,6 @@
 # small-commits-slow-hot-key
 
-**As it stands:** partly fixed in the simulator, where the hot key now keeps 46% in the long run, and had 3%. Not tried on real processes. A flood of commits that were just too small to be paced slowed those who share a hot key. No answer is wrong, and there is no recovery.
+**As it stands:** fixed in the simulator by [the one admission rule](../one-admission-rule.md), for up to four proxies: both stories pass. The scenario `hostile` has not been run since. The rest is of the rules before it.
 
 **How it showed.** `sudo scripts/check-promises hostile "attacks=['few-adds']" seconds=8`, in one run on eight quiet cores, as a variation on [appends-slow-everybody](appends-slow-everybody.md).
 One client made 30,000 commits a second, each of five additions to fresh keys. Users on keys of their own kept 100%, but five on a hot key kept **54%**, of the 70% promised. Status said that the pipeline's processor was saturated.

@@ -95,7 +95,9 @@ impl Session {
         linger::follow(&connection.client);
         connection.snapshot.iter().for_each(|snapshot| snapshot.apply_to(&client));
         let began = connection.client.runtime().now();
-        let attempt = Attempt::new(deadline(&connection, began, &settings));
+        let deadline = deadline(&connection, began, &settings);
+        deadline.iter().for_each(|it| client.expect_deadline(Some(it.at)));
+        let attempt = Attempt::new(deadline);
         Self {
             database,
             client,
@@ -173,6 +175,7 @@ impl Session {
     }
 
     fn begin_attempt(&mut self, deadline: Option<Deadline>) {
+        self.client.expect_deadline(deadline.as_ref().map(|it| it.at));
         self.attempt = Attempt::new(deadline);
         (self.progress, self.after_commit, self.deferred) =
             (Progress::Unused, None, self.connection.usable);
@@ -212,11 +215,9 @@ impl Session {
             let mut settings = session.settings;
             settings.apply(option, value)?;
             if option == TransactionOption::Timeout {
-                session.attempt.set_deadline(deadline(
-                    &session.connection,
-                    session.began,
-                    &settings,
-                ));
+                let deadline = deadline(&session.connection, session.began, &settings);
+                session.client.expect_deadline(deadline.as_ref().map(|it| it.at));
+                session.attempt.set_deadline(deadline);
             }
             session.configure(settings);
             Ok(())

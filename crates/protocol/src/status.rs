@@ -102,6 +102,8 @@ pub struct NodeReport {
     pub watermark: BatchId,
     /// How long the oldest commit at the node's proxy has waited for a batch.
     pub commit_wait: Duration,
+    /// The node's proxy has lately kept transactions of normal priority waiting, for most of the time.
+    pub has_held_back: bool,
     /// The mutations that the node has committed as a proxy, since the process started.
     pub committed_bytes: u64,
     pub commit_rates: CommitRates,

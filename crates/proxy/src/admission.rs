@@ -1,172 +1,181 @@
 //! What a proxy lets in, and when.
 //!
-//! Read versions pass a [`RateLimiter`] for their priority. Commits have done most of their work already,
-//! so they are refused only when memory or disk runs out. But everything behind a large commit
-//! waits for it, in the proxy, the logs and storage, so while others are about, large ones go one or two
-//! at a time, and the largest as [`super::chunked_commit`]. One that has held others up is followed by a rest.
+//! Work is charged by one [cost](Transaction::cost), and waits at a [`Gate`] while the [`Window`] is full, or a [`Limit`]
+//! holds it to a rate for a backlog. Ordinary work may make queues that keep a saturated cluster busy. Batch work and that
+//! of a [flood](Floods) have a gate of their own, which shuts sooner, so they get only *spare* capacity.
 //!
-//! Every request is charged to its [`Principal`] by one [cost](Transaction::cost), and those that wait at
-//! a rate limiter are served by their principals' weights. A [`HeavyHitter`] is slowed before any other,
-//! and its commits are refused for a backlog.
-//!
-//! A read version admits only a commit of limited cost, its *allowance*. A commit beyond that is *paced*:
-//! like batch work, it gets only what the cluster has to spare. There is no such limit, except for a
-//! heavy hitter, whose backlog would be reported too late, and in a serious backlog, when the few
-//! transactions that always start could be more than storage takes. A heavy hitter whose commits are
-//! ordinary on average is not paced for the sake of a few requests a second. Beside a [rival](Slowdown),
-//! all of its commits are paced, however small.
+//! Transactions wait for their read versions, which are charged for the commits to come. So a commit passes at once,
+//! unless it far exceeds that charge, or memory or disk has run out.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::VecDeque,
-    convert::Infallible,
-    rc::Rc,
-    time::Duration,
-};
+use std::{convert::Infallible, time::Duration};
 
 use ledgerline_host::{
     memory::Share,
     pacing::{
-        fair_queue::{Flow, Principal},
-        heavy_hitter::{HeavyHitter, Standing},
-        queueing_delay::QueueingDelay,
-        rate_limiter::{self, RateLimiter},
-        slowdown::Slowdown,
+        accounts::Accounts,
+        flood::{Floods, RECENT, Step},
+        gate::{Flow, Gate, Verdict, Waiter},
+        limit::{Limit, RATE_MIN, STEP, weight},
+        window::Window,
     },
 };
 use ledgerline_protocol::{
     Trust,
     messages::{
-        Request,
-        control::{Admission, Space},
+        control::{self, Space},
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
     },
 };
-use ledgerline_rpc::{CallerId, Responder};
-use ledgerline_runtime::{Instant, Signal, probe, race, seldom};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{ClientId, Instant, Signal, probe, provoke, race};
 
 use super::{
     Proxy,
+    outcome::OVERLOADED,
     queue::Queue,
     read_version::Reader,
     refused,
-    transaction::{Inspected, OVERHEAD_BYTES, Transaction, UNBOUNDED_BYTES},
+    transaction::{Inspected, Transaction},
 };
 
-/// Paced commits count as one transaction for each so much of their cost.
-const ORDINARY_COST: usize = 16 << 10;
-const HEAVY_HITTERS_ALLOWANCE: usize = 12 << 10;
-/// Backlogs, with everybody's allowance from each on. Storage that is a little over a second behind is
-/// serious, until reads are served again. Rate limiters keep far below that, if they can.
-const SERIOUS: (Duration, usize) = (Duration::from_millis(250), 64 << 10);
-const DIRE: (Duration, usize) = (Duration::from_millis(500), 4 << 10);
-/// A serious backlog stops paced commits for this long. It may have another cause, and last, so then a
-/// trickle passes: the least rate of one rate limiter in all, but at each proxy one commit in the longer time.
-const SHUT_FIRST: Duration = Duration::from_secs(4);
-const SHUT_MAX: Duration = Duration::from_secs(8);
-/// A heavy hitter may keep this many commits ahead of the others', which is about 15 ms of work.
-const UNDER_WAY_MAX: usize = 1024;
-/// Unbounded operations a second, for a heavy hitter. It may move on from small values to large
-/// ones, and storage must then get through what is let in before the backlog is reported.
-const UNBOUNDED_RATE_MAX: f64 = 5000.0;
-/// Those that have a rate limiter.
-const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];
-pub(super) const OVERLOADED: Refusal =
-    Refusal::Overloaded { retry_after: Duration::from_millis(50) };
-/// Longer, since the whole commit must be sent again.
-const FAR_BEHIND: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(250) };
-/// How often rate limiters are looked at while somebody waits at them.
-const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
-/// A commit counts as large from this fraction of a full batch.
-const LARGE_DIVISOR: usize = 4;
-/// A large commit's payload that commits within this time shows that the pipeline can take more at once.
-const PROMPT_PAYLOAD: Duration = Duration::from_millis(10);
-/// What such a payload takes beyond this time counts as holding others up.
-const HARMLESS_PAYLOAD: Duration = Duration::from_millis(20);
-/// Chunks do not spread the checking of keys. So a commit that costs this much beyond its bytes, as about
-/// 8,000 keys do, counts as holding others up for all of its time.
-const HARMLESS_COST_MAX: usize = 2 << 20;
-/// After a large commit, small ones get this many times as long as it held them up, up to the limit.
-const REST_FACTOR: u32 = 5;
-const REST_MAX: Duration = Duration::from_secs(1);
-/// A rest also lasts, up to that limit, for as long as the cluster is [strained](Proxy::is_strained).
-const BACKLOG_POLL: Duration = Duration::from_millis(20);
-/// Saturated event loops alone can make batches this much too slow.
-const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
-/// Large commits are spaced out for this long after the last small commit.
-const SMALL_COMMITS_RECENT: Duration = Duration::from_millis(200);
+/// Each of more proxies sees too few clients to tell a flood from one that happens to have chosen it.
+const PROXIES_FOR_TURNS_MAX: usize = 4;
+/// Beside ordinary work, that for spare capacity takes a backlog for so many times as long, and so gives way first.
+const BACKLOG_FACTOR_SPARE: u32 = 4;
+/// A client that is held to a rate is told to send at once only what it gets in this time, and a flood in a tick.
+const BURST_MAX: Duration = Duration::from_millis(10);
+/// How often gates are looked at while somebody waits at them.
+const TICK: Duration = Duration::from_millis(1);
 
-/// Each lane takes one large commit at a time.
+/// What capacity work may use.
 #[derive(Clone, Copy, PartialEq)]
-enum Lane {
-    First,
-    /// Takes one only while the pipeline has headroom.
+enum Class {
+    Ordinary,
     Spare,
 }
 
-/// The requests that have not been admitted yet.
-pub(super) struct AdmissionQueues {
-    /// For batch and for normal priority.
-    rate_limiters: Signal<[RateLimiter<Reader>; 2]>,
-    large: Signal<VecDeque<Transaction>>,
-    /// Whether the last payload of a large commit was [prompt](PROMPT_PAYLOAD).
-    pub has_headroom: Signal<bool>,
-    /// For how long large commits have held others up, in all.
-    held_up: Cell<Duration>,
-    /// Until this time, a small commit is recent, and so large ones must wait.
-    small_commits_until: Cell<Instant>,
-    queueing_delay: RefCell<QueueingDelay>,
-    heavy_hitter: RefCell<HeavyHitter>,
-    /// Its unit of cost is [`OVERHEAD_BYTES`].
-    paced: Signal<RateLimiter<Transaction>>,
-    slowdown: RefCell<Slowdown>,
-    is_backlog_serious: Cell<bool>,
+#[expect(clippy::large_enum_variant, reason = "a box would cost every commit an allocation")]
+enum Request {
+    /// For so many transactions, each at this price.
+    ReadVersion(Reader, Priority, u32, f64),
+    Commit(Transaction),
 }
 
-impl AdmissionQueues {
-    pub fn new(now: Instant) -> Self {
-        let rate_limiters = Signal::new(PRIORITIES.map(|p| RateLimiter::new(p, now)));
-        let paced_rate_max = UNBOUNDED_RATE_MAX * (UNBOUNDED_BYTES / ORDINARY_COST) as f64;
-        let unit = OVERHEAD_BYTES as f64 / ORDINARY_COST as f64;
-        Self {
-            rate_limiters,
-            large: Signal::default(),
-            has_headroom: Signal::default(),
-            held_up: Cell::default(),
-            small_commits_until: now.into(),
-            queueing_delay: QueueingDelay::new(now).into(),
-            heavy_hitter: RefCell::default(),
-            paced: Signal::new(RateLimiter::batch_up_to(paced_rate_max, unit, now)),
-            slowdown: RefCell::default(),
-            is_backlog_serious: Cell::default(),
-        }
+#[derive(Default)]
+pub(super) struct Admission(Signal<State>);
+
+/// Arrays have an element for each [`Class`].
+#[derive(Default)]
+struct State {
+    gates: [Gate<Request>; 2],
+    limits: [Limit; 2],
+    /// Until when each gate counts as having held work back.
+    held_until: [Instant; 2],
+    /// For what part of the recent time ordinary work has waited.
+    held_share: f64,
+    /// Of ordinary and of batch priority.
+    accounts: [Accounts; 2],
+    window: Window,
+    floods: Floods,
+    steered: Instant,
+    /// Until when the cluster counts as having been saturated.
+    crowded_until: Instant,
+    /// Until when ordinary clients count as present.
+    ordinary_until: Instant,
+}
+
+impl Admission {
+    pub fn waiting(&self) -> usize {
+        self.0.read(|it| it.gates.iter().map(Gate::waiting).sum())
     }
 
-    /// The cost beyond which every commit is paced.
-    fn allowance(
-        &self,
-        &Admission { backlog, space, .. }: &Admission,
-        now: impl Fn() -> Instant,
-    ) -> usize {
-        let Self { paced, is_backlog_serious, .. } = self;
-        let least = if is_backlog_serious.get() { rate_limiter::BACKLOG_WANTED } else { SERIOUS.0 };
-        // Short of space only clears commit, and they must not wait for a trickle that writers take in vain.
-        let is_serious = backlog > least && space == Space::Enough;
-        match (is_backlog_serious.replace(is_serious), is_serious) {
-            (false, true) => paced.update(|it| it.shut(SHUT_FIRST, now())),
-            (true, false) => paced.update(|it| it.restart(now())),
-            _ => {}
-        }
-        match is_serious {
-            true if backlog > DIRE.0 => DIRE.1,
-            true => SERIOUS.1,
-            false => usize::MAX,
-        }
+    /// Whether ordinary work waits.
+    pub fn is_holding_back(&self) -> bool {
+        self.0.read(|it| it.gates[Class::Ordinary as usize].waiting() > 0)
     }
 
-    pub fn readers(&self) -> usize {
-        self.rate_limiters
-            .read(|rate_limiters| rate_limiters.iter().map(RateLimiter::waiting).sum())
+    /// Whether ordinary work has lately waited for most of the time.
+    pub fn has_held_back(&self, now: Instant) -> bool {
+        self.0.read(|it| now < it.held_until[Class::Ordinary as usize] && it.held_share > 0.5)
+    }
+
+    /// `transaction` is about to get its outcome.
+    pub fn on_ended(&self, transaction: &Transaction, now: Instant) {
+        self.0.update(|State { window, .. }| {
+            window.on_ended();
+            if let Some(arrival) = transaction.arrival().filter(|_| transaction.is_timed) {
+                window.latency.on_answer(now - arrival);
+            }
+        });
+    }
+}
+
+impl State {
+    fn accounts(&mut self, priority: Priority) -> &mut Accounts {
+        &mut self.accounts[usize::from(priority == Priority::Batch)]
+    }
+
+    fn is_dominant(&mut self, flow: Flow) -> Option<bool> {
+        let dominant = self.accounts(Priority::Normal).dominant();
+        self.floods.flood().or(dominant).map(|it| it.includes(flow))
+    }
+
+    fn is_flood(&self, flow: Flow) -> bool {
+        self.floods.flood().is_some_and(|it| it.includes(flow))
+    }
+
+    fn class_of(&mut self, flow: Flow, priority: Priority, now: Instant) -> Class {
+        if priority == Priority::Batch || self.is_flood(flow) {
+            return Class::Spare;
+        } else if flow.principal.id != ClientId::NODES {
+            self.ordinary_until = now + RECENT;
+        }
+        Class::Ordinary
+    }
+
+    /// With nobody to give way to, all capacity is spare.
+    fn window_size(&self, class: usize, now: Instant) -> f64 {
+        self.window.sizes[if now < self.ordinary_until { class } else { 0 }]
+    }
+
+    fn pop(&mut self, committing: usize, now: Instant) -> Option<Verdict<Request>> {
+        let in_flight = self.window.in_flight(committing, now);
+        for class in 0..self.gates.len() {
+            self.gates[class].is_full = in_flight >= self.window_size(class, now);
+        }
+        self.gates.iter_mut().find_map(|gate| gate.pop(now))
+    }
+
+    fn steer(&mut self, cluster: &control::Admission, proxies: usize, now: Instant) {
+        let &control::Admission { backlog, is_crowded, .. } = cluster;
+        let elapsed = now - std::mem::replace(&mut self.steered, now);
+        // That report flickers.
+        self.crowded_until = if is_crowded { now + RECENT } else { self.crowded_until };
+        let is_held = now < self.held_until[Class::Spare as usize];
+        let is_used = is_held && self.limits[Class::Spare as usize].throughput() > 2.0 * RATE_MIN;
+        let reading = self.window.steer(elapsed, now < self.crowded_until, is_used, proxies, now);
+        let usual = self.window.latency.usual().max(TICK / 4);
+        let [ordinary, passed] = self.gates.each_mut().map(Gate::take_paid);
+        let [ordinary_limit, spare_limit] = &mut self.limits;
+        let factor = if now < self.ordinary_until { BACKLOG_FACTOR_SPARE } else { 1 };
+        let ordinary = ordinary_limit.steer(elapsed, ordinary, backlog);
+        let spare = spare_limit.steer(elapsed, passed, backlog * factor);
+
+        self.accounts.iter_mut().for_each(|accounts| accounts.review(now));
+        let slowdown =
+            reading.map_or(0.0, |it| (it.age + it.commit_time).div_duration_f64(usual) - 1.0);
+        let is_waiting = self.gates[Class::Ordinary as usize].waiting() > 0;
+        self.held_share += (f64::from(is_waiting) - self.held_share) * weight(elapsed, RECENT / 2);
+        let is_crowded = is_crowded || is_waiting;
+        let step = Step { elapsed, passed, is_held, slowdown, is_crowded };
+        let flood =
+            self.floods.steer(step, self.accounts[0].dominant(), ordinary_limit.throughput(), now);
+        let pace = self.window.pace.filter(|_| now < self.held_until[Class::Ordinary as usize]);
+        let pace = pace.map(|it| RATE_MIN.max(it * ordinary_limit.throughput()));
+        let ordinary = ordinary.min(pace.unwrap_or(ordinary));
+        self.gates[Class::Ordinary as usize].set_rate(ordinary, BURST_MAX);
+        let burst = if flood.is_finite() { TICK / 4 } else { BURST_MAX };
+        self.gates[Class::Spare as usize].set_rate(spare.min(flood), burst);
     }
 }
 
@@ -177,21 +186,24 @@ impl Proxy {
         if self.failed.get() || self.predates_role(request.ordinal) {
             return reply.send(&Err(Refusal::Unavailable));
         }
-        let (flow, standing) = self.flow_of(&reply);
-        let reader = self.reader(request, reply);
+        let (flow, patience) =
+            (Flow::of(&reply, request.origin), request.patience.min(GetReadVersion::PATIENCE_MAX));
+        let mut reader = self.reader(request, reply);
         if priority == Priority::System {
             return self.admit_reader(reader);
-        } else if priority == Priority::Normal && standing == Standing::Light {
-            return self.start_transactions(transactions, priority, reader);
         }
-        match self.admission_queues.rate_limiters.update(|rate_limiters| {
-            rate_limiters[priority as usize].push(flow, transactions, reader)
-        }) {
-            Ok(()) => self.admit_waiting_readers(),
-            Err(Reader { reply, .. }) => {
-                reply.send(&Err(Refusal::Overloaded { retry_after: rate_limiter::WAIT_MAX / 2 }))
-            }
-        }
+        let now = self.attend_to_gates();
+        let (class, price) = self.admission.0.update(|state| {
+            let (class, price) =
+                (state.class_of(flow, priority, now), state.accounts(priority).price(flow));
+            let window = state.window_size(class as usize, now);
+            reader.transactions_max = (now < state.held_until[class as usize])
+                .then(|| state.gates[class as usize].burst_of(flow, price, window));
+            (class, price)
+        });
+        let request = Request::ReadVersion(reader, priority, transactions, price);
+        let (cost, deadline) = (price * f64::from(transactions), now + patience);
+        self.offer(class, flow, Waiter { request, cost, deadline, prepaid: None }, now);
     }
 
     pub fn on_commit(&self, Inspected { commit, summary }: Inspected, reply: Responder<Commit>) {
@@ -205,164 +217,161 @@ impl Proxy {
             return reply.send(&CommitOutcome::NotCommitted(refusal));
         }
         let priority = permitted(commit.priority, reply.trust());
-        let (caller, (mut flow, standing)) = (reply.caller(), self.flow_of(&reply));
-        let is_tenant = reply.rights().is_some();
-        let transaction = Transaction::of_client(commit, summary, reply, self.host.runtime.now());
-        if priority == Priority::System {
-            return self.enqueue(transaction, priority, Standing::Even);
+        let (flow, read_version) = (Flow::of(&reply, commit.origin), commit.read_version);
+        let mut transaction =
+            Transaction::of_client(commit, summary, reply, self.host.runtime.now());
+        transaction.priority = priority;
+        // Short of space only clears commit, and those must not wait for what writers take in vain.
+        let space = self.host.directives.read(|directives| directives.admission.space);
+        if priority == Priority::System || space != Space::Enough || self.failed.get() {
+            return self.enqueue(transaction, priority == Priority::System);
         }
-        // With such a backlog, holding back its read versions has not slowed it.
-        let backlog = self.host.directives.read(|directives| directives.admission.backlog);
-        let is_behind = || {
-            backlog > 2 * rate_limiter::BACKLOG_WANTED
-                || self.queue.read(Queue::transactions_under_way) > UNDER_WAY_MAX
-        };
-        // In a quiet cluster a trickle is most of the work, but it has caused no backlog.
-        let is_trickle = || {
-            self.admission_queues.heavy_hitter.borrow().recent_work() + transaction.cost()
-                <= ORDINARY_COST
-        };
-        if flow.is_heavy && is_behind() && !is_trickle() {
-            probe("proxy: refused a heavy hitter's commit");
-            return transaction.answer(&self.host, refused(OVERLOADED));
-        }
-        let (cost, for_backlog) = (transaction.cost(), self.allowance_for_backlog());
-        // Large commits are spaced out by the time that they take, which leaves out storage's copying.
-        let is_spaced_out =
-            || self.is_large(&transaction) && !transaction.has_unbounded_operations();
-        let is_harmless = || {
-            self.admission_queues
-                .heavy_hitter
-                .borrow()
-                .is_harmless(flow.principal.id, ORDINARY_COST)
-        };
-        let (units, refusal) = if cost > for_backlog {
-            probe("proxy: paced a commit for a serious backlog");
-            (trickle_units(cost, self.routes.proxies.get()), FAR_BEHIND)
-        } else if flow.is_heavy && !is_spaced_out() && self.pace_for_rival(flow.principal) {
-            probe("proxy: paced a heavy hitter's commit for a rival");
-            // Others wait for the holder of a turn, so it does not wait behind its client's flood.
-            flow.is_heavy = !transaction.holds_turn;
-            // A flood that sent its commits again at once would take the thread all the same.
-            let refusal = Refusal::Overloaded { retry_after: rate_limiter::WAIT_MAX };
-            (cost.div_ceil(OVERHEAD_BYTES), refusal)
-        } else if flow.is_heavy
-            && cost > HEAVY_HITTERS_ALLOWANCE
-            && !is_spaced_out()
-            && !is_harmless()
-        {
-            probe("proxy: paced a heavy hitter's commit");
-            (cost.next_multiple_of(ORDINARY_COST) / OVERHEAD_BYTES, OVERLOADED)
-        } else {
-            if !flow.is_heavy && (is_tenant || transaction.holds_turn) {
-                self.observe_rival(flow.principal);
+        let now = self.attend_to_gates();
+        let (class, cost, prepaid, is_admitted) = self.admission.0.update(|state| {
+            let is_dominant = state.is_dominant(flow) == Some(true);
+            let has_turn =
+                transaction.holds_turn && self.routes.proxies.get() <= PROXIES_FOR_TURNS_MAX;
+            if !is_dominant && (flow.is_tenant() || has_turn) {
+                state.floods.on_rival(flow.principal, now);
             }
-            (0, OVERLOADED)
-        };
-        if units == 0 || self.failed.get() {
-            self.enqueue(transaction, priority, standing);
-        } else if let Some(transaction) =
-            self.admission_queues.paced.update(|it| it.push(flow, units as u32, transaction).err())
-        {
-            return transaction.answer(&self.host, refused(refusal));
-        }
-        self.charge(caller, flow.principal, cost);
-    }
-
-    /// Says whether all of a heavy hitter's commits are to be paced, and fits the limiter to that.
-    fn pace_for_rival(&self, heavy: Principal) -> bool {
-        let AdmissionQueues { heavy_hitter, paced, slowdown, is_backlog_serious, .. } =
-            &self.admission_queues;
-        let (now, load) =
-            (self.host.runtime.now(), self.host.directives.read(|it| it.load_percent));
-        let rate = heavy_hitter.borrow().rate() * f64::from(heavy.weight);
-        let growth_max = slowdown.borrow().growth_max(heavy, load, now).filter(|_| {
-            rate > rate_limiter::RATE_MIN * ORDINARY_COST as f64 && !is_backlog_serious.get()
+            if is_dominant {
+                state.floods.on_copies(transaction.unbounded_operations());
+            }
+            let (class, cost) = (state.class_of(flow, priority, now), transaction.cost() as f64);
+            let (unpaid, is_admitted) = state.accounts(priority).on_commit(flow, cost, now);
+            state.window.on_commit();
+            transaction.is_timed = !self.is_large(&transaction) && !state.is_flood(flow);
+            if transaction.is_timed {
+                // An idle spell adds nothing to an age in versions.
+                let age = self.watermark.get().version.time_since(read_version);
+                state.window.latency.on_arrival(age);
+            }
+            if is_admitted {
+                state.gates[class as usize].charge(flow, unpaid);
+            }
+            (class, unpaid, cost - unpaid, is_admitted)
         });
-        if growth_max.is_some() || paced.read(|paced| paced.growth_max.is_some()) {
-            paced.update(|paced| {
-                paced.growth_max = growth_max;
-                growth_max.inspect(|_| paced.resume(rate / OVERHEAD_BYTES as f64, now));
-            });
+        let (request, deadline) =
+            (Request::Commit(transaction), now + GetReadVersion::PATIENCE_MAX);
+        match is_admitted {
+            true => self.admit(flow, request, now),
+            false => self.offer(
+                class,
+                flow,
+                Waiter { request, cost, deadline, prepaid: Some(prepaid) },
+                now,
+            ),
         }
-        growth_max.is_some()
     }
 
-    fn observe_rival(&self, rival: Principal) {
-        let AdmissionQueues { paced, slowdown, .. } = &self.admission_queues;
-        let (time, is_holding) =
-            (self.queue.read(Queue::last_time), paced.read(RateLimiter::is_holding_back));
-        slowdown.borrow_mut().observe(rival, time, is_holding, self.host.runtime.now());
-    }
-
-    fn allowance_for_backlog(&self) -> usize {
-        let admission = self.host.directives.read(|directives| directives.admission.clone());
-        self.admission_queues.allowance(&admission, || self.host.runtime.now())
-    }
-
-    fn flow_of<R: Request>(&self, reply: &Responder<R>) -> (Flow, Standing) {
-        let (caller, now) = (reply.caller(), self.host.runtime.now());
-        let standing = self.admission_queues.heavy_hitter.borrow_mut().standing_of(caller, now);
-        (Flow { principal: Principal::of(reply), is_heavy: standing == Standing::Heavy }, standing)
-    }
-
-    fn charge(&self, caller: CallerId, principal: Principal, cost: usize) {
-        let heavy_hitter = &mut self.admission_queues.heavy_hitter.borrow_mut();
-        heavy_hitter.on_work(caller, cost.div_ceil(principal.weight as usize));
-    }
-
-    fn is_large(&self, transaction: &Transaction) -> bool {
-        transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
-            || self.needs_chunks(transaction)
-    }
-
-    /// Queueing delay does not steer this, since any client can fake it with old read versions.
-    async fn pace_commits(&self) -> Infallible {
-        let paced = &self.admission_queues.paced;
-        loop {
-            paced.wait_until(|paced| paced.waiting() > 0).await;
-            // This notices the end of a serious backlog, even if no commit comes.
-            self.allowance_for_backlog();
-            let admission = self.host.directives.read(|directives| directives.admission.clone());
-            let now = self.host.runtime.now();
-            while let Some((units, mut transaction)) =
-                paced.update(|it| it.pop(now, &admission, Duration::ZERO))
-            {
-                // If it were charged, its next attempt would wait as long, and grow as old.
-                if transaction.waited(now) > rate_limiter::WAIT_MAX
-                    && self.is_nearly_too_old(&transaction)
-                {
-                    paced.update(|it| it.refund(units));
-                    transaction.answer(&self.host, refused(OVERLOADED));
-                    continue;
-                }
-                transaction.on_paced(now);
-                let priority = transaction.priority.min(Priority::Normal);
-                self.enqueue(transaction, priority, Standing::Heavy);
+    #[expect(clippy::result_large_err, reason = "a refused request comes back whole")]
+    fn offer(&self, class: Class, flow: Flow, waiter: Waiter<Request>, now: Instant) {
+        let outcome = self.admission.0.update(|state| {
+            let outcome = state.gates[class as usize].push(flow, waiter, now);
+            if !matches!(outcome, Ok(Some(_))) {
+                state.held_until[class as usize] = now + RECENT;
             }
-            self.host.runtime.sleep(RATE_LIMITER_TICK).await;
+            outcome
+        });
+        match outcome {
+            Ok(Some(request)) => self.admit(flow, request, now),
+            Ok(None) => probe("proxy: kept a request waiting at a gate"),
+            Err((request, wait)) => {
+                probe("proxy: refused a request that could not pass in time");
+                self.turn_away(
+                    request,
+                    Refusal::Overloaded { retry_after: Refusal::retry_after(wait) },
+                );
+            }
         }
     }
 
-    fn start_transactions(&self, count: u32, priority: Priority, reader: Reader) {
-        self.charge(
-            reader.reply.caller(),
-            Principal::of(&reader.reply),
-            count as usize * OVERHEAD_BYTES,
-        );
-        reader.reply.meter().inspect(|it| it.on_wait(self.host.runtime.now() - reader.arrival));
-        self.host.metrics.count_started(count as usize, priority == Priority::Batch);
-        self.admit_reader(reader);
+    fn admit(&self, flow: Flow, request: Request, now: Instant) {
+        match request {
+            Request::ReadVersion(reader, priority, count, price) => {
+                self.admission.0.update(|state| {
+                    state.accounts(priority).on_begun(flow, count, price);
+                    state.window.on_begun(count, now);
+                });
+                reader.reply.meter().inspect(|it| it.on_wait(now - reader.arrival));
+                self.host.metrics.count_started(count as usize, priority == Priority::Batch);
+                self.admit_reader(reader);
+            }
+            Request::Commit(mut transaction) => {
+                transaction.on_admitted(now);
+                let is_light = self.admission.0.update(|it| it.is_dominant(flow)) == Some(false);
+                self.enqueue(transaction, is_light);
+            }
+        }
     }
 
-    pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority, standing: Standing) {
+    fn turn_away(&self, request: Request, refusal: Refusal) {
+        match request {
+            Request::ReadVersion(reader, ..) => reader.reply.send(&Err(refusal)),
+            Request::Commit(transaction) => transaction.answer(&self.host, refused(refusal)),
+        }
+    }
+
+    /// Serves those whose time has come, and steers the limits if that is due. Returns the time.
+    fn attend_to_gates(&self) -> Instant {
+        let (now, Admission(state)) = (self.host.runtime.now(), &self.admission);
+        if now - state.read(|it| it.steered) >= STEP {
+            let mut cluster = self.host.directives.read(|directives| directives.admission.clone());
+            if provoke("proxy: took the cluster for behind") {
+                cluster.backlog += 2 * STEP;
+            }
+            state.update(|it| it.steer(&cluster, self.routes.proxies.get(), now));
+            self.turn_away_before(now, OVERLOADED);
+        }
+        let committing = || self.queue.read(Queue::transactions_under_way);
+        while let Some(verdict) = state.update(|it| it.pop(committing(), now)) {
+            match verdict {
+                Verdict::Passed(flow, request) => self.admit(flow, request, now),
+                Verdict::Expired(request) => self.turn_away(request, OVERLOADED),
+            }
+        }
+        now
+    }
+
+    fn turn_away_before(&self, deadline: Instant, refusal: Refusal) {
+        let late =
+            self.admission.0.update(|it| it.gates.each_mut().map(|it| it.take_expired(deadline)));
+        late.into_iter().flatten().for_each(|request| self.turn_away(request, refusal.clone()));
+    }
+
+    pub(super) async fn serve_gates(&self) -> Infallible {
+        let (runtime, Admission(state)) = (&self.host.runtime, &self.admission);
+        loop {
+            let is_busy = |it: &State| {
+                it.gates.iter().any(Gate::has_debts) || it.limits.iter().any(Limit::is_closed)
+            };
+            state.wait_until(is_busy).await;
+            race(
+                state.wait_until(|it| it.gates.iter().any(|it| it.waiting() > 0)),
+                runtime.sleep(STEP),
+            )
+            .await;
+            runtime.sleep(TICK).await;
+            self.attend_to_gates();
+        }
+    }
+
+    /// Refuses every waiting request, once the proxy has failed.
+    pub(super) fn clear_admission_queues(&self) {
+        self.turn_away_before(Instant(Duration::MAX), Refusal::Unavailable);
+        for transaction in self.large_commits.line.update(std::mem::take) {
+            transaction.answer(&self.host, refused(Refusal::Unavailable));
+        }
+    }
+
+    pub(super) fn enqueue(&self, transaction: Transaction, goes_first: bool) {
         let bytes_max = self.host.settings.memory(Share::CommitQueue);
-        let now = self.host.runtime.now();
+        let (now, priority) = (self.host.runtime.now(), transaction.priority);
         let is_large = priority < Priority::System && self.is_large(&transaction);
-        let must_wait = is_large && now < self.admission_queues.small_commits_until.get();
+        let must_wait = is_large && self.large_commits.must_wait(now);
         let queued = match must_wait {
             true => {
-                self.admission_queues.large.read(|large| large.iter().map(Transaction::bytes).sum())
+                self.large_commits.line.read(|large| large.iter().map(Transaction::bytes).sum())
             }
             false => self.queue.read(|queue| queue.bytes),
         };
@@ -373,22 +382,17 @@ impl Proxy {
             Priority::Normal | Priority::Batch => queued < bytes_max / 4,
         };
         if !is_large && priority == Priority::Normal {
-            self.admission_queues.small_commits_until.set(now + SMALL_COMMITS_RECENT);
+            self.large_commits.on_small_commit(now);
         }
         if self.failed.get() {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         } else if !has_room {
             transaction.answer(&self.host, refused(OVERLOADED));
         } else if must_wait {
-            self.admission_queues.large.update(|large| large.push_back(transaction));
+            self.large_commits.line.update(|large| large.push_back(transaction));
         } else {
-            let goes_first = priority == Priority::System || standing == Standing::Light;
             self.queue.update(|queue| queue.push(transaction, goes_first));
         }
-    }
-
-    fn needs_chunks(&self, transaction: &Transaction) -> bool {
-        transaction.mutation_bytes() > self.host.settings.chunked_bytes_min
     }
 
     fn has_disk_for(&self, transaction: &Transaction) -> bool {
@@ -398,230 +402,9 @@ impl Proxy {
             Space::Spent => false,
         }
     }
-
-    /// Feeds the [`QueueingDelay`]. An age is how far the watermark has moved since the read version, so an
-    /// idle spell adds nothing. Nor do slow batches: letting in less would not make a slow disk
-    /// quicker.
-    pub(super) fn observe_ages(&self, batch: &[Transaction]) {
-        let (watermark, slowness) = (
-            self.watermark.get().version,
-            self.queue.read(Queue::slowness).saturating_sub(SLOWNESS_OF_LOAD),
-        );
-        let normal =
-            batch.iter().filter(|t| t.priority == Priority::Normal && t.arrival().is_some());
-        let mut ages: Vec<_> = normal
-            .filter_map(|t| Some(watermark.time_since(t.attempt?.1).saturating_sub(slowness)))
-            .collect();
-        let is_unloaded = !self.host.directives.read(|directives| directives.admission.is_crowded)
-            && !self.admission_queues.rate_limiters.read(|[batch, _]| batch.uses_headroom());
-        self.admission_queues.queueing_delay.borrow_mut().observe(
-            &mut ages,
-            is_unloaded,
-            self.host.runtime.now(),
-        );
-    }
-
-    /// Admits waiting requests, as their time comes.
-    pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
-        let lanes = race(
-            self.space_out_large_commits(Lane::First),
-            self.space_out_large_commits(Lane::Spare),
-        );
-        race(self.drive_rate_limiters(), seldom(race(lanes, self.pace_commits()))).await
-    }
-
-    /// Refuses every waiting request, once the proxy has failed.
-    pub(super) fn clear_admission_queues(&self) {
-        let readers: Vec<_> = self
-            .admission_queues
-            .rate_limiters
-            .update(|v| v.iter_mut().flat_map(RateLimiter::drain).collect());
-        readers.into_iter().for_each(|reader| reader.reply.send(&Err(Refusal::Unavailable)));
-        let AdmissionQueues { paced, large, .. } = &self.admission_queues;
-        let paced = paced.update(|it| Vec::from_iter(it.drain()));
-        for transaction in paced.into_iter().chain(large.update(std::mem::take)) {
-            transaction.answer(&self.host, refused(Refusal::Unavailable));
-        }
-    }
-
-    async fn drive_rate_limiters(&self) -> Infallible {
-        loop {
-            self.admission_queues
-                .rate_limiters
-                .wait_until(|rate_limiters| rate_limiters.iter().any(|v| v.waiting() > 0))
-                .await;
-            self.host.runtime.sleep(RATE_LIMITER_TICK).await;
-            self.admit_waiting_readers();
-        }
-    }
-
-    fn admit_waiting_readers(&self) {
-        let (now, admission) =
-            (self.host.runtime.now(), self.host.directives.read(|o| o.admission.clone()));
-        let queueing_delay = self.admission_queues.queueing_delay.borrow().get(now);
-        self.admission_queues.rate_limiters.update(|rate_limiters| {
-            for (priority, rate_limiter) in PRIORITIES.into_iter().zip(rate_limiters) {
-                while let Some((transactions, reader)) =
-                    rate_limiter.pop(now, &admission, queueing_delay)
-                {
-                    self.start_transactions(transactions, priority, reader);
-                }
-            }
-        });
-    }
-
-    /// A payload of a large commit has taken this `time` to commit.
-    pub(super) fn on_large_payload(&self, time: Duration) {
-        let AdmissionQueues { has_headroom, held_up, .. } = &self.admission_queues;
-        has_headroom.set(time <= PROMPT_PAYLOAD && !self.is_strained());
-        held_up.update(|total| total + time.saturating_sub(HARMLESS_PAYLOAD));
-    }
-
-    /// Whether there is a backlog, or transactions of normal priority wait to start.
-    fn is_strained(&self) -> bool {
-        self.host.directives.read(|directives| !directives.admission.backlog.is_zero())
-            || self.admission_queues.rate_limiters.read(|[_, normal]| normal.waiting() > 0)
-    }
-
-    async fn space_out_large_commits(self: &Rc<Self>, lane: Lane) -> Infallible {
-        let (runtime, AdmissionQueues { large, has_headroom, held_up, .. }) =
-            (&self.host.runtime, &self.admission_queues);
-        let is_costly = |it: &Transaction| it.cost() - it.bytes() > HARMLESS_COST_MAX;
-        let is_next = |line: &VecDeque<_>| {
-            line.front().is_some_and(|it| lane == Lane::First || !is_costly(it))
-        };
-        loop {
-            large.wait_until(is_next).await;
-            if lane == Lane::Spare && !has_headroom.get() {
-                has_headroom.wait_until(|it| *it).await;
-                continue;
-            }
-            let mut transaction = large.update(VecDeque::pop_front).expect("not empty");
-            if self.is_nearly_too_old(&transaction) && !large.read(VecDeque::is_empty) {
-                probe("proxy: passed over a large commit that had grown old");
-                transaction.answer(&self.host, refused(OVERLOADED));
-                continue;
-            }
-            probe("proxy: spaced out a large commit");
-            let (began, answered) = (runtime.now(), transaction.hold_back());
-            let (held_up_before, is_costly) = (held_up.get(), is_costly(&transaction));
-            if self.needs_chunks(&transaction) {
-                self.tasks.spawn(self.clone().commit_in_chunks(transaction));
-                answered.await;
-            } else {
-                self.queue.update(|queue| queue.push(transaction, false));
-                answered.await;
-                self.on_large_payload(runtime.now() - began);
-            }
-            let harm = if is_costly || self.is_strained() {
-                runtime.now() - began
-            } else {
-                held_up.get() - held_up_before
-            };
-            let (ended, rest) = (runtime.now(), (harm * REST_FACTOR).min(REST_MAX));
-            let end = || ended + if self.is_strained() { REST_MAX } else { rest };
-            while let left =
-                end().min(self.admission_queues.small_commits_until.get()) - runtime.now()
-                && !left.is_zero()
-            {
-                runtime.sleep(left.min(BACKLOG_POLL)).await;
-            }
-        }
-    }
-
-    /// Whether a large transaction may be too old before it is checked. It would take its time and
-    /// its pause all the same, those behind it would grow as old, and none would ever commit.
-    fn is_nearly_too_old(&self, transaction: &Transaction) -> bool {
-        let settings = &self.host.settings;
-        let age_max = settings.window_versions - settings.chunked_versions_max();
-        transaction
-            .attempt
-            .is_some_and(|(_, read)| self.watermark.get().version.since(read) > age_max)
-    }
-}
-
-/// As how many units a paced commit counts in a serious backlog, when `proxies` share the trickle.
-fn trickle_units(cost: usize, proxies: usize) -> usize {
-    let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
-    (cost * proxies).div_ceil(ORDINARY_COST).min(units_max) * (ORDINARY_COST / OVERHEAD_BYTES)
 }
 
 /// Only nodes and operators may have system priority.
 pub fn permitted(priority: Priority, trust: Trust) -> Priority {
     if trust == Trust::Client { priority.min(Priority::Normal) } else { priority }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    struct OneProxy {
-        queues: AdmissionQueues,
-        proxies: usize,
-        space: Space,
-        now: Instant,
-    }
-
-    impl OneProxy {
-        fn of(proxies: usize) -> Self {
-            let now = Instant::default();
-            Self { queues: AdmissionQueues::new(now), proxies, space: Space::Enough, now }
-        }
-
-        /// How many commits of `cost` pass, of 50 a second. One that must wait is withdrawn.
-        fn passed(&mut self, cost: usize, backlog_millis: u64, seconds: u32) -> usize {
-            let (backlog, space) = (Duration::from_millis(backlog_millis), self.space);
-            // The controller reports every backlog as crowded.
-            let admission = Admission { backlog, space, is_crowded: true, ..Admission::default() };
-            let principal = Principal { id: ledgerline_runtime::ClientId(1), weight: 1 };
-            let flow = Flow { principal, is_heavy: false };
-            let units = trickle_units(cost, self.proxies) as u32;
-            let passes = |_: &u32| {
-                self.now = self.now + Duration::from_millis(20);
-                cost <= self.queues.allowance(&admission, || self.now)
-                    || self.queues.paced.update(|paced| {
-                        assert!(paced.push(flow, units, Transaction::fence(&[]).0).is_ok());
-                        let passed = paced.pop(self.now, &admission, Duration::ZERO);
-                        paced.drain().for_each(drop);
-                        passed.is_some()
-                    })
-            };
-            (0..50 * seconds).filter(passes).count()
-        }
-    }
-
-    const LARGE: usize = 10 << 20;
-
-    #[test]
-    fn a_lasting_backlog_stops_no_small_commit_and_no_large_one_for_ever() {
-        let mut proxy = OneProxy::of(6);
-        assert_eq!(proxy.passed(LARGE, 200, 1), 50);
-        assert_eq!([LARGE, 1000].map(|cost| proxy.passed(cost, 300, 1)), [0, 50]);
-        assert_eq!(proxy.passed(LARGE, 200, 2), 0, "it opened before reads are served");
-        for _ in 0..3 {
-            assert_eq!([1, 7].map(|seconds| proxy.passed(LARGE, 5000, seconds)), [1, 0]);
-        }
-        assert_eq!([0, 200].map(|backlog| proxy.passed(LARGE, backlog, 1)), [50, 50]);
-    }
-
-    #[test]
-    fn a_megabyte_a_second_trickles_through_a_backlog_and_small_commits_all_pass() {
-        assert_eq!(OneProxy::of(2).passed(50_000, 200, 10), 500);
-        for (cost, backlog) in [(50_000, 600), (100_000, 300)] {
-            let mut proxy = OneProxy::of(2);
-            assert_eq!(proxy.passed(cost, backlog, 4), 0);
-            let rate = 2 * cost * proxy.passed(cost, backlog, 10) / 10;
-            assert!((700_000..=1_000_000).contains(&rate), "{rate} bytes a second");
-            assert_eq!(proxy.passed(4000, backlog, 10), 500);
-        }
-    }
-
-    #[test]
-    fn large_clears_pass_while_a_disk_is_full() {
-        let mut proxy = OneProxy::of(6);
-        for (space, passed) in [(Space::Low, 50), (Space::Enough, 0), (Space::Low, 50)] {
-            proxy.space = space;
-            assert_eq!(proxy.passed(LARGE, 1000, 1), passed);
-        }
-    }
 }

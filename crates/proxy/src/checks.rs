@@ -15,9 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{probe, race};
 
-use super::{
-    Proxy, admission::OVERLOADED, queue::Queue, routes::ResolverLink, shares, tally::Tally,
-};
+use super::{Proxy, outcome::OVERLOADED, queue::Queue, routes::ResolverLink, shares, tally::Tally};
 
 /// While commits take far less, verdicts hold for this part of the window. Resolvers keep a dead proxy's candidates for that long.
 const LIFETIME_DIVISOR: u64 = 4;

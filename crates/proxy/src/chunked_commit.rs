@@ -59,7 +59,7 @@ impl Proxy {
         loop {
             let due =
                 (transaction.mutation_bytes() as u64).saturating_mul(elapsed) / versions_planned;
-            let has_headroom = self.admission_queues.has_headroom.get();
+            let has_headroom = self.large_commits.has_headroom.get();
             let percent = if has_headroom { PROMPT_CHUNK_PERCENT } else { CHUNK_PERCENT };
             let sent = self.host.runtime.now();
             let (mutations, is_last) =

@@ -22,10 +22,9 @@ use ledgerline_runtime::provoke;
 
 use super::{
     Proxy,
-    admission::OVERLOADED,
     holders::Holders,
     orders::Ordering,
-    outcome::{Outcome, Unordered},
+    outcome::{OVERLOADED, Outcome, Unordered},
     refused,
     transaction::Transaction,
 };
@@ -65,6 +64,7 @@ impl Proxy {
         if let CommitOutcome::Committed(_) = outcome {
             self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
         }
+        self.admission.on_ended(&transaction, self.host.runtime.now());
         transaction.answer(&self.host, outcome);
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It hands out read versions ([`read_version`]), gathers commits into payloads ([`queue`]) for the
 //! logs, the resolvers and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost
-//! ([`resolve`]). Under load, [`admission`] decides who waits, and very large commits go as
+//! ([`resolve`]). Under load, [`admission`] decides who waits, and [`large_commits`] are spaced out, or go as
 //! [`chunked_commit`].
 //!
 //! The first thing that goes wrong with the logs or the sequencer *fails* a proxy: it complains to the
@@ -13,6 +13,7 @@ mod checks;
 mod chunked_commit;
 mod commit;
 mod holders;
+mod large_commits;
 mod order_team;
 mod orders;
 mod outcome;
@@ -55,8 +56,8 @@ use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, race, seldom};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::{
-    admission::AdmissionQueues, queue::Queue, read_version::Readers, routes::Routes,
-    transaction::Transaction,
+    admission::Admission, large_commits::LargeCommits, queue::Queue, read_version::Readers,
+    routes::Routes, transaction::Transaction,
 };
 pub use self::{
     admission::permitted,
@@ -108,7 +109,8 @@ pub struct Proxy {
     watermark: Signal<BatchId>,
     /// It has heard of one.
     is_informed: Cell<bool>,
-    admission_queues: AdmissionQueues,
+    admission: Admission,
+    large_commits: LargeCommits,
     resolve_lines: ClientLines,
     fence_line: resolve::ResolveLine,
     readers: Signal<Readers>,
@@ -168,7 +170,8 @@ impl Proxy {
             is_informed: Cell::default(),
             resolve_lines: ClientLines::new(resolve::RESOLVES_AT_ONCE),
             fence_line: Default::default(),
-            admission_queues: AdmissionQueues::new(host.runtime.now()),
+            admission: Admission::default(),
+            large_commits: LargeCommits::default(),
             readers: Signal::default(),
             confirming_readers: Signal::default(),
             invitations: RefCell::default(),
@@ -188,7 +191,8 @@ impl Proxy {
             let rounds = race(seldom(self.serve_confirming_readers()), seldom(self.begin_rounds()));
             let routes = race(self.follow_routes(), self.follow_routing());
             let rounds = race(rounds, seldom(self.follow_order_team()));
-            let upkeep = race(seldom(self.drive_admission_queues()), seldom(routes));
+            let admission = race(seldom(self.serve_gates()), seldom(self.serve_large_commits()));
+            let upkeep = race(admission, seldom(routes));
             match race(rounds, upkeep).await {}
         };
         let failed = self.failed.wait_until(|failed| *failed);
@@ -229,7 +233,6 @@ impl Proxy {
             }
             if has_commits {
                 let transactions = self.queue.update(|queue| queue.take(full_bytes));
-                self.observe_ages(&transactions);
                 self.tasks.begin(self.clone().commit(transactions));
             }
         }
@@ -263,6 +266,11 @@ impl Proxy {
         wait.min(self.last_commit_wait.replace(wait))
     }
 
+    /// Whether it has lately kept transactions of normal priority waiting, for most of the time.
+    pub fn has_held_back(&self) -> bool {
+        self.admission.has_held_back(self.host.runtime.now())
+    }
+
     /// The least load that its node should report, from 0 to 1, since a thread with time may have a
     /// full network. A full load brings a second proxy, and half of one keeps it.
     ///
@@ -282,8 +290,7 @@ impl Proxy {
     pub fn queues(&self) -> [(&'static str, usize); 3] {
         let (commits, payloads) =
             self.queue.read(|q| (q.transactions.len(), q.payloads_in_flight()));
-        let readers =
-            self.readers.read(|readers| readers.waiting.len()) + self.admission_queues.readers();
+        let readers = self.readers.read(|readers| readers.waiting.len()) + self.admission.waiting();
         [("proxy_commits", commits), ("proxy_payloads", payloads), ("proxy_read_versions", readers)]
     }
 

@@ -1,6 +1,11 @@
 //! How a transaction that was sent has ended.
 
-use ledgerline_protocol::messages::proxy::CommitOutcome;
+use std::time::Duration;
+
+use ledgerline_protocol::messages::proxy::{CommitOutcome, Refusal};
+
+pub(super) const OVERLOADED: Refusal =
+    Refusal::Overloaded { retry_after: Duration::from_millis(50) };
 
 /// Why a transaction has no outcome from the order.
 #[derive(Clone, Copy)]

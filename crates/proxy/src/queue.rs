@@ -14,8 +14,6 @@ const AWAITING_VERDICTS_MAX: usize = 1024;
 const FULL_PAYLOADS_IN_FLIGHT_MAX: usize = 8;
 /// A versionstamp's index has 16 bits.
 const PAYLOAD_TRANSACTIONS_MAX: usize = 1 << 15;
-/// Payloads that take longer than this to commit are slow.
-const SLOW_PAYLOAD: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -34,8 +32,7 @@ pub(super) struct Queue {
     /// How many of the payloads wait for nothing but verdicts.
     pub awaiting_verdicts: usize,
     transactions_in_flight: usize,
-    /// How long the last two payloads took.
-    times: [Duration; 2],
+    last_time: Duration,
 }
 
 impl Queue {
@@ -51,12 +48,6 @@ impl Queue {
         }
     }
 
-    /// By how much the last two payloads were both slow.
-    pub fn slowness(&self) -> Duration {
-        let [before, last] = self.times;
-        before.min(last).saturating_sub(SLOW_PAYLOAD)
-    }
-
     pub fn payloads_in_flight(&self) -> usize {
         self.in_flight.len()
     }
@@ -68,7 +59,7 @@ impl Queue {
 
     /// How long the last payload took.
     pub fn last_time(&self) -> Duration {
-        self.times[1]
+        self.last_time
     }
 
     pub fn bytes_in_flight(&self) -> usize {
@@ -126,7 +117,7 @@ impl Queue {
         self.bytes_in_flight -= bytes;
         self.transactions_in_flight -= transactions;
         assert!(!self.in_flight.is_empty() || self.bytes_in_flight == 0, "bytes are miscounted");
-        self.times = [self.times[1], time];
+        self.last_time = time;
     }
 }
 

@@ -49,6 +49,7 @@ pub(super) struct Reader {
     pub reply: Responder<GetReadVersion>,
     pub probes: Probes,
     pub arrival: Instant,
+    pub transactions_max: Option<u32>,
     /// The client is asking this generation's logs itself.
     is_confirming: bool,
     is_invited: bool,
@@ -81,7 +82,7 @@ impl Proxy {
         let GetReadVersion { probes, confirming, priority, is_upkeep, .. } = request;
         let waiting =
             [&self.readers, &self.confirming_readers].map(|it| it.read(|it| it.waiting.len()));
-        let waiting = self.admission_queues.readers() + waiting.iter().sum::<usize>();
+        let waiting = self.admission.waiting() + waiting.iter().sum::<usize>();
         // A standby's resolvers never see the primary's writes, and so can prove nothing.
         let is_standby = self.site.as_ref().is_some_and(|site| site.is_standby());
         let is_kept = waiting < WAITING_WITH_PROBES_MAX && probes.are_permitted() && !is_standby;
@@ -103,7 +104,15 @@ impl Proxy {
         let is_upkeep = priority == Priority::System
             && reply.trust() != ledgerline_protocol::Trust::Client
             && is_upkeep;
-        Reader { reply, probes, arrival, is_confirming, is_invited, is_upkeep }
+        Reader {
+            reply,
+            probes,
+            arrival,
+            transactions_max: None,
+            is_confirming,
+            is_invited,
+            is_upkeep,
+        }
     }
 
     /// The site is confirmed first, so that the version is fresh when the client gets it.
@@ -190,6 +199,7 @@ impl Proxy {
                     load_percent,
                     stretched_interval: this.stretched_interval(),
                     storage_lag,
+                    transactions_max: reader.transactions_max,
                 };
                 reader.reply.send(&version.clone().map(granted));
             }

@@ -16,13 +16,12 @@ use futures::{
     future::{OptionFuture, try_join_all},
     stream::FuturesUnordered,
 };
-use ledgerline_host::pacing::heavy_hitter::Standing;
 use ledgerline_protocol::{
     BatchId, BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version, Versionstamp,
     messages::sequencer::GetWatermark,
     messages::{
         log::{FindCommits, FoundCommits},
-        proxy::{CommitOutcome, Priority, Refusal, Resolution, ResolveCommits},
+        proxy::{CommitOutcome, Refusal, Resolution, ResolveCommits},
     },
 };
 use ledgerline_rpc::{CallerId, Responder};
@@ -175,7 +174,7 @@ impl Proxy {
             let part;
             (part, rest) = rest.split_at(rest.len().min(ids_max));
             let (fence, outcome) = Transaction::fence(part);
-            self.enqueue(fence, Priority::System, Standing::Even);
+            self.enqueue(fence, true);
             let Ok(CommitOutcome::Committed(stamp)) = outcome.await else {
                 return Err(Refusal::Unavailable);
             };

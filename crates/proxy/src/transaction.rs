@@ -1,9 +1,10 @@
 //! One transaction on its way through a proxy.
 
-use std::time::Duration;
-
 use futures::channel::oneshot;
-use ledgerline_host::Host;
+use ledgerline_host::{
+    Host,
+    pacing::accounts::{OVERHEAD_BYTES, UNBOUNDED_BYTES},
+};
 use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END, Key,
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
@@ -21,14 +22,10 @@ use ring::digest::{SHA256, digest};
 
 use super::probes::unlisted_writes;
 
-/// What a transaction costs a queue or a batch beyond its own bytes.
-pub(super) const OVERHEAD_BYTES: usize = 256;
 /// Storage takes about eight times as long to look a key up in the engine as to write it.
 const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
 /// What a bounded add takes at the sequencer. That keeps an order to a few milliseconds there.
 const BOUNDED_ADD_BYTES: usize = 128;
-/// What an operation costs that may copy a large value, and leave it as large for the next.
-pub(super) const UNBOUNDED_BYTES: usize = 64 << 10;
 
 /// A client's commit after every pass over its mutations, so that the thread which orders commits need
 /// not touch those.
@@ -43,7 +40,7 @@ pub struct Summary {
     mutations: usize,
     /// What they cost beyond their bytes.
     cost: usize,
-    has_unbounded_operations: bool,
+    unbounded_operations: usize,
     clears: usize,
     unlisted: ConflictRanges,
     /// What precedes the versionstamp in each key that has one.
@@ -71,7 +68,8 @@ impl Summary {
         for Mutation { kind, key, .. } in mutations.iter() {
             summary.mutations += 1;
             summary.cost += OVERHEAD_BYTES + cost_beyond_a_write(kind);
-            summary.has_unbounded_operations |= cost_beyond_a_write(kind) == UNBOUNDED_BYTES;
+            summary.unbounded_operations +=
+                usize::from(cost_beyond_a_write(kind) == UNBOUNDED_BYTES);
             summary.clears += usize::from(matches!(kind, Clear | ClearRange));
             if kind == SetVersionstampedKey {
                 let (_, offset) = Mutation::stamp_template(key).expect("it has been validated");
@@ -94,6 +92,8 @@ pub(super) struct Transaction {
     pub attempt: Option<(CommitId, Version)>,
     pub priority: Priority,
     pub holds_turn: bool,
+    /// Its latency steers admission.
+    pub is_timed: bool,
     tag: Option<Tag>,
     reads: ConflictRanges,
     writes: ConflictRanges,
@@ -139,6 +139,7 @@ impl Transaction {
             attempt: Some((id, read_version)),
             priority,
             holds_turn,
+            is_timed: false,
             tag,
             reads,
             writes,
@@ -158,6 +159,7 @@ impl Transaction {
             attempt: None,
             priority: Priority::System,
             holds_turn: false,
+            is_timed: false,
             tag: None,
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
@@ -182,8 +184,8 @@ impl Transaction {
         self.bytes() + self.summary.cost
     }
 
-    pub fn has_unbounded_operations(&self) -> bool {
-        self.summary.has_unbounded_operations
+    pub fn unbounded_operations(&self) -> usize {
+        self.summary.unbounded_operations
     }
 
     pub fn mutation_bytes(&self) -> usize {
@@ -234,14 +236,6 @@ impl Transaction {
         }
     }
 
-    /// How long ago a client's request arrived.
-    pub fn waited(&self, now: Instant) -> Duration {
-        match self.asker {
-            Asker::Client(_, arrival) => now - arrival,
-            Asker::Proxy(_) => Duration::ZERO,
-        }
-    }
-
     /// Marks the transaction as held back on purpose. The future ends once it has been answered.
     pub fn hold_back(&mut self) -> impl Future<Output = ()> + use<> {
         let (watcher, told) = oneshot::channel();
@@ -249,11 +243,11 @@ impl Transaction {
         async { _ = told.await }
     }
 
-    /// It has waited at a rate limiter until `now`.
-    pub fn on_paced(&mut self, now: Instant) {
-        drop(self.hold_back());
-        if let Asker::Client(responder, arrival) = &self.asker {
-            responder.meter().inspect(|meter| meter.on_wait(now - *arrival));
+    /// It counts as arriving `now`, since any wait until then was on purpose.
+    pub fn on_admitted(&mut self, now: Instant) {
+        if let Asker::Client(responder, arrival) = &mut self.asker {
+            let waited = now - std::mem::replace(arrival, now);
+            responder.meter().inspect(|meter| meter.on_wait(waited));
         }
     }
 

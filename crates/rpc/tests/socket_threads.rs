@@ -200,6 +200,7 @@ async fn a_commit_counts_against_its_tenants_rate_only_once_it_is_opened() {
         run: None,
         priority,
         holds_turn: false,
+        origin: None,
         tag: None,
         id,
         read_version,

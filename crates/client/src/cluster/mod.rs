@@ -62,6 +62,7 @@ pub(crate) use reporter::Reporter;
 pub(crate) use request::ScanPart;
 pub(crate) use storage::Wanted;
 pub(crate) use turns::TurnWait;
+pub(crate) use waiting::Span;
 
 use self::{
     any_node::AnyNode, commits::Commits, locations::Locations, other_site::OtherSite,

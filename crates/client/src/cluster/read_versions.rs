@@ -38,7 +38,7 @@ use super::{
     read_queue::{Answer, Outcome, ReadQueue},
     stretch::Stretch,
     turns::{Turn, TurnWait, await_turn},
-    waiting::{Round, Waiting},
+    waiting::{Round, Span, Waiting},
 };
 use crate::{Result, handover};
 
@@ -50,7 +50,7 @@ const LINGER_MAX: Duration = Duration::from_micros(500);
 /// A proxy that gets too many requests stops [inviting](super::confirmations), which costs more time than
 /// short rounds save. So rounds are at their longest for this long after an answer with no invitation.
 const UNINVITED_FOR: Duration = Duration::from_secs(5);
-const ROUNDS_IN_FLIGHT_MAX: usize = 64;
+const ROUNDS_IN_FLIGHT_MANY: usize = 16;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
 /// They wait here instead, but not for ever, since those reads may all be for one dead shard.
 const READS_IN_FLIGHT_MAX: usize = 2048;
@@ -157,17 +157,32 @@ impl ReadVersions {
 
     /// A version at or above that of every commit acknowledged before this call.
     pub fn ask(&self, priority: Priority) -> ReadVersion {
-        ReadVersion::Asked(self.waiting(priority).update(Waiting::join))
+        self.ask_within(priority, false, None)
     }
 
     /// Likewise, for a transaction that has waited behind all the others once already.
     pub fn ask_again(&self, priority: Priority) -> ReadVersion {
-        ReadVersion::Asked(self.waiting(priority).update(Waiting::join_again))
+        self.ask_within(priority, true, None)
+    }
+
+    /// Either of those, for a transaction that may time out.
+    pub fn ask_within(
+        &self,
+        priority: Priority,
+        is_retry: bool,
+        span: Option<Span>,
+    ) -> ReadVersion {
+        ReadVersion::Asked(self.waiting(priority).update(|it| it.join(is_retry, span)))
     }
 
     /// Likewise, and no earlier than the version that comes with its turn at a hot range.
-    pub fn ask_in_turn(self: &Arc<Self>, turn_wait: TurnWait, priority: Priority) -> ReadVersion {
-        let (this, ordinary) = (self.clone(), self.ask_again(priority));
+    pub fn ask_in_turn(
+        self: &Arc<Self>,
+        turn_wait: TurnWait,
+        priority: Priority,
+        span: Option<Span>,
+    ) -> ReadVersion {
+        let (this, ordinary) = (self.clone(), self.ask_within(priority, true, span));
         self.stretch.on_turn_wanted(self.runtime().now());
         let version = async move {
             let ordinary = match ordinary.outcome().await {
@@ -181,7 +196,7 @@ impl ReadVersions {
                 Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
                 _ => {
                     probe("client: went without a turn");
-                    (this.ask_again(priority).outcome().await, None)
+                    (this.ask_within(priority, true, span).outcome().await, None)
                 }
             }
         };
@@ -215,10 +230,10 @@ impl ReadVersions {
                 }
             };
             beside(&mut in_flight, due).await;
-            let rounds = waiting.update(Waiting::next_rounds);
+            let rounds = waiting.update(|it| it.next_rounds(self.runtime().now()));
             was_alone = in_flight.is_empty() && matches!(&rounds[..], [it] if it.transactions == 1);
             in_flight.extend(rounds.into_iter().map(|round| self.serve(priority, round)));
-            while in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
+            while in_flight.len() >= waiting.read(Waiting::rounds_max) {
                 in_flight.next().await;
             }
         }
@@ -228,7 +243,7 @@ impl ReadVersions {
     /// far away or is being held back.
     fn interval(&self, priority: Priority, rounds_in_flight: usize) -> Duration {
         let gains = priority == Priority::Normal
-            && rounds_in_flight < ROUNDS_IN_FLIGHT_MAX / 4
+            && rounds_in_flight < ROUNDS_IN_FLIGHT_MANY
             && self.runtime().now() >= *self.long_rounds_until.lock();
         let interval = ROUND_INTERVAL + if gains { self.linger() } else { LINGER_MAX };
         if priority == Priority::Normal { interval.max(self.stretch.interval()) } else { interval }
@@ -258,15 +273,16 @@ impl ReadVersions {
     }
 
     async fn serve(&self, priority: Priority, round: Round) {
-        let transactions = round.transactions;
         let probes = self.read_early(priority, &round).unwrap_or_default();
         let ask = |confirming| {
-            let probes = &probes;
+            let (probes, round) = (&probes, &round);
             let request = move |&Proxies { ordinal, run, .. }: &Proxies| GetReadVersion {
                 ordinal,
                 run,
                 priority,
-                transactions,
+                transactions: round.transactions,
+                patience: round.patience(self.runtime().now()),
+                origin: None,
                 probes: probes.clone(),
                 confirming,
                 is_upkeep: self.is_upkeep,
@@ -279,9 +295,15 @@ impl ReadVersions {
         let answer = self.pipeline.confirmations.read_version(self.runtime(), ask).await;
         let granted = match answer {
             Ok(granted) => granted,
-            Err(refused) => return round.answer(&Err(refused), Proof::default(), &self.read_queue),
+            Err(refused) => {
+                if refused.retry_after.is_some() {
+                    self.waiting(priority).update(Waiting::on_refused);
+                }
+                return round.answer(&Err(refused), Proof::default(), &self.read_queue);
+            }
         };
         let Granted { version, proof, invites, load_percent, storage_lag, .. } = granted;
+        self.waiting(priority).update(|it| it.on_granted(granted.transactions_max));
         self.load_percent.store(load_percent, Relaxed);
         if priority == Priority::Normal && !invites {
             *self.long_rounds_until.lock() = self.runtime().now() + UNINVITED_FOR;
@@ -298,10 +320,13 @@ impl ReadVersions {
         round.answer(&Ok(version), proof, &self.read_queue);
     }
 
-    /// Sends the round's reads now, if that is likely to pay. Batch work must wait for admission.
+    /// Sends the round's reads now, if that is likely to pay. Work that may be held back must wait for admission.
     fn read_early(&self, priority: Priority, round: &Round) -> Option<Probes> {
         let count = round.reads_held().min(Probes::RANGES_MAX);
-        if priority != Priority::Normal || count == 0 {
+        if priority != Priority::Normal
+            || count == 0
+            || self.waiting(priority).read(Waiting::is_limited)
+        {
             return None;
         }
         let (mut early_reads, now) = (self.early_reads.lock(), self.runtime().now());

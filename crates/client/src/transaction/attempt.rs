@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Key, KeyRange, KeySelector, Options, Result, Value, Version, Versionstamp,
-    cluster::{Cluster, ReadVersion, TurnWait},
+    cluster::{Cluster, ReadVersion, Span, TurnWait},
     error::Rejection,
     snapshot::Source,
 };
@@ -103,11 +103,15 @@ impl Attempt {
         self.spoiled_by.get_or_insert(error);
     }
 
-    pub fn read_version(&mut self, cluster: &Cluster, options: &Options) -> ReadVersion {
+    pub fn read_version(
+        &mut self,
+        cluster: &Cluster,
+        options: &Options,
+        span: Option<Span>,
+    ) -> ReadVersion {
         let ask = || match self.turn_wait.clone() {
-            Some(turn_wait) => cluster.read_versions.ask_in_turn(turn_wait, options.priority),
-            None if self.is_retry => cluster.read_versions.ask_again(options.priority),
-            None => cluster.read_versions.ask(options.priority),
+            Some(turn_wait) => cluster.read_versions.ask_in_turn(turn_wait, options.priority, span),
+            None => cluster.read_versions.ask_within(options.priority, self.is_retry, span),
         };
         if self.read_version.is_none() {
             self.is_of_first_history = !cluster.other_site.has_left_first_history();

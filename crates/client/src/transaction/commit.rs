@@ -141,7 +141,7 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
         conclude(attempt, Ok(None));
         return Ok(None);
     }
-    let version = attempt.read_version(context.cluster(), options);
+    let version = attempt.read_version(context.cluster(), options, context.span);
     let watches = std::mem::take(&mut attempt.watches);
     Ok(Some(Sealed {
         context,
@@ -216,6 +216,7 @@ impl Sealed {
                                 run,
                                 priority,
                                 holds_turn: version.holds_turn(),
+                                origin: None,
                                 tag,
                                 id,
                                 read_version,

@@ -39,8 +39,8 @@ pub use self::{
     waits::Wait,
 };
 use crate::{
-    Error, KeyRange, MutationKind, Options, Pending, Result, Version, connection::Connection,
-    key_after,
+    Error, KeyRange, MutationKind, Options, Pending, Result, Version, cluster::Span,
+    connection::Connection, key_after,
 };
 
 /// Reads from one snapshot, and writes that take effect together or not at all.
@@ -293,6 +293,12 @@ impl Transaction {
         prepare(context, &mut state.attempt, &state.options)
     }
 
+    /// For a caller that times the transaction out by itself. Admission then knows how long it can wait.
+    #[doc(hidden)]
+    pub fn expect_deadline(&self, deadline: Option<ledgerline_runtime::Instant>) {
+        self.state().callers_deadline = deadline;
+    }
+
     fn context(&self, state: &State) -> Result<CallContext> {
         let deadline = state.options.timeout.map(|timeout| state.begun + timeout);
         if deadline.is_some_and(|deadline| self.shared.runtime().now() >= deadline) {
@@ -310,6 +316,9 @@ impl Transaction {
             source,
             attempt_number,
             deadline,
+            span: deadline
+                .or(state.callers_deadline)
+                .map(|deadline| Span { begun: state.begun, deadline }),
             caches_reads,
             bulk_scans,
             has_writes,

@@ -49,7 +49,7 @@ impl Transaction {
             {
                 return Ok(async move { context.with_attempt(|_| own) }.boxed());
             }
-            let version = attempt.read_version(context.cluster(), options);
+            let version = attempt.read_version(context.cluster(), options, context.span);
             Ok(value_of(context, attempt, &version, key, effect))
         });
         started.unwrap_or_else(|error| Box::pin(ready(Err(error))))
@@ -141,7 +141,8 @@ impl Transaction {
     pub fn read_version(&self) -> Pending<Version> {
         let state = &mut *self.state();
         let context = self.context(state);
-        let version = state.attempt.read_version(self.shared.cluster(), &state.options);
+        let span = context.as_ref().ok().and_then(|it| it.span);
+        let version = state.attempt.read_version(self.shared.cluster(), &state.options, span);
         Box::pin(async move {
             let context = context?;
             version.leave_receipt();
@@ -233,7 +234,8 @@ impl Transaction {
             .and_then(|reach| self.overlay(reach, attempt, options));
         let first = overlay.as_ref().and_then(|overlay| overlay.effect_on(&reach.begin));
         let may_be_own = first.is_some_and(Effect::is_settled);
-        let version = (!may_be_own).then(|| attempt.read_version(context.cluster(), options));
+        let version =
+            (!may_be_own).then(|| attempt.read_version(context.cluster(), options, context.span));
         RangeRead {
             context,
             view: ReadView {

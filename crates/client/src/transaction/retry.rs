@@ -72,7 +72,8 @@ impl Transaction {
         let request =
             AwaitTurn { ordinal: 0, ranges, seniority, is_exclusive, lost_with: version, patience };
         let margin = TURN_MARGIN + 2 * self.shared.cluster().read_versions.age_of(version);
-        let useful_until = state.options.timeout.map(|it| state.begun + it.saturating_sub(margin));
+        let timeout = state.options.timeout.or(state.callers_deadline.map(|it| it - state.begun));
+        let useful_until = timeout.map(|it| state.begun + it.saturating_sub(margin));
         if useful_until.is_some_and(|it| it <= self.shared.runtime().now()) {
             return Ok(delay);
         }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, KeyRange, Options, Prefetch, Result,
-    cluster::{Cluster, Failover, ReadVersion, ScanPart, Wanted},
+    cluster::{Cluster, Failover, ReadVersion, ScanPart, Span, Wanted},
     connection::Connection,
     snapshot::Source,
 };
@@ -34,6 +34,8 @@ pub(super) struct State {
     pub options: Options,
     pub begun: Instant,
     pub tallied_until: Instant,
+    /// See [`super::Transaction::expect_deadline`].
+    pub callers_deadline: Option<Instant>,
     pub retries: Retries,
     /// Tells the futures of earlier attempts that they are too late.
     pub attempt_number: u64,
@@ -49,6 +51,8 @@ pub(super) struct CallContext {
     pub source: Option<Arc<Source>>,
     pub attempt_number: u64,
     pub deadline: Option<Instant>,
+    /// Up to that, or else to the deadline that the caller keeps to by itself.
+    pub span: Option<Span>,
     /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
     pub caches_reads: bool,
     pub bulk_scans: bool,
@@ -85,6 +89,7 @@ impl State {
             options,
             begun,
             tallied_until: begun,
+            callers_deadline: None,
             retries: Retries::NONE,
             attempt_number,
             attempt: Attempt::default(),
@@ -148,7 +153,7 @@ impl CallContext {
 
     pub fn read_version(&self) -> Result<ReadVersion> {
         let options = self.shared.state.lock().options;
-        self.with_attempt(|attempt| attempt.read_version(self.cluster(), &options))
+        self.with_attempt(|attempt| attempt.read_version(self.cluster(), &options, self.span))
     }
 
     /// The first part of `range`, from the read cache or else from storage.

@@ -319,6 +319,7 @@ impl World {
             load_percent: 0,
             stretched_interval: Duration::ZERO,
             storage_lag: Duration::ZERO,
+            transactions_max: None,
         })
     }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Machine, NodeId, Version,
+    Address, ClusterState, Machine, NodeId, Process, Version,
     limits::COPIES,
     messages::control::{Admission, Space},
     status::{Distribution, NodeInfo, NodeReport, StorageReport},
@@ -131,13 +131,19 @@ pub fn assess(
 
     let beside_sequencer = lag_beside_sequencer(nodes, cluster_state, watermark);
     let spreading = distribution.and_then(|it| spreading(nodes, it.spreading_backlog));
-    let others = [commit_queues(nodes, cluster_state), storage, beside_sequencer, spreading]
-        .into_iter()
-        .flatten();
+    let others = [
+        commit_queues(nodes, cluster_state),
+        storage,
+        widespread_reads(nodes),
+        beside_sequencer,
+        spreading,
+    ]
+    .into_iter()
+    .flatten();
     let Some(Bottleneck { space, backlog, cause, node }) =
         full_logs.chain(pipeline).chain(others).max()
     else {
-        return Throttle::default();
+        return Throttle { reason: slow_commits(nodes, cluster_state), ..Throttle::default() };
     };
     let advice = if space > Space::Enough { ": free some space" } else { "" };
     let is_saving_room =
@@ -206,6 +212,15 @@ fn commit_queues<'a>(nodes: &Nodes<'a>, cluster_state: &ClusterState) -> Option<
         .then(|| bottleneck(middle, wait, "commits are queueing for the logs, at the proxy"))
 }
 
+/// Proxies hold transactions back for delays that they see themselves, of which no node may report the cause.
+fn slow_commits(nodes: &Nodes, cluster_state: &ClusterState) -> Option<String> {
+    let proxies = &cluster_state.generation.as_ref()?.proxies;
+    let has_held_back =
+        |it: &&Process| nodes.get(&it.address).is_some_and(|it| it.report.has_held_back);
+    let proxy = proxies.iter().filter(has_held_back).nth(proxies.len() / 2)?;
+    Some(format!("commits are slow in the pipeline, as at the proxy on {}", proxy.address))
+}
+
 /// A load that is filling the cluster waits for its first servers to give their shards away.
 fn spreading<'a>(nodes: &Nodes<'a>, backlog: Duration) -> Option<Bottleneck<'a>> {
     let fullest = nodes.values().max_by_key(|node| node.report.storage.as_ref().map(|it| it.bytes));
@@ -231,6 +246,26 @@ fn lag(node: &Node, storage: &StorageReport, watermark: Version) -> Duration {
     watermark.time_since(storage.applied.version).saturating_sub(node.age)
 }
 
+/// Reads that wait in one range hold back the clients that make them, and must not hold back others. So they count
+/// only if most servers have them.
+fn widespread_reads<'a>(nodes: &Nodes<'a>) -> Option<Bottleneck<'a>> {
+    let servers = nodes.values().filter_map(|node| {
+        let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+        let cause = "storage's disks are not keeping up with reads, as";
+        let refusals =
+            storage.is_refusing_reads.then(|| bottleneck(node, BACKLOG_WHEN_REFUSING_READS, cause));
+        // Old reads at a server with time to spare are only those of long transactions.
+        let wait = Some(storage.read_age_min).filter(|&wait| wait > WAIT_NEGLIGIBLE);
+        let saturated = (node.report.busy > BUSY_CROWDED).then(|| {
+            bottleneck(node, wait.unwrap_or_default(), "storage's processors are saturated, as")
+        });
+        Some(refusals.max(saturated))
+    });
+    let mut servers = Vec::from_iter(servers);
+    servers.sort_unstable_by(|a, b| b.cmp(a));
+    *servers.get((servers.len() / 2).max(COPIES - 1))?
+}
+
 fn storage_bottleneck<'a>(
     node: &Node<'a>,
     promised_bytes: u64,
@@ -239,24 +274,18 @@ fn storage_bottleneck<'a>(
 ) -> Option<Bottleneck<'a>> {
     let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
     let lag = lag(node, storage, watermark).saturating_sub(LAG_NEGLIGIBLE);
-    let refusals = BACKLOG_WHEN_REFUSING_READS * u32::from(storage.is_refusing_reads);
     let backlogs = [
         (lag / LAG_DIVISOR, "storage is behind the logs, as"),
         (storage.write_backlog, "storage's disks are not keeping up with writes, as"),
-        (refusals, "storage's disks are not keeping up with reads, as"),
     ];
-    // Old reads at a server with time to spare are only those of long transactions.
-    let wait = Some(storage.read_age_min).filter(|&wait| wait > WAIT_NEGLIGIBLE);
-    let saturated = (node.report.busy > BUSY_CROWDED)
-        .then(|| (wait.unwrap_or_default(), "storage's processors are saturated, as"));
-    let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero()).chain(saturated);
+    let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero());
     let bottlenecks = causes.map(|(backlog, cause)| bottleneck(node, backlog, cause));
     bottlenecks.chain(full_disk(node, promised_bytes, settings)).max()
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{BootId, Process, Release, status::NodeClass};
+    use ledgerline_protocol::{BootId, Release, status::NodeClass};
 
     use super::*;
 

@@ -2,14 +2,14 @@
 //!
 //! A window is written a quarter at a time, so how full it is jumps up and down, and says little of what the disk
 //! can take. So the meter times the writes, and compares their rate with that of the stream. The
-//! [rate limiter](super::rate_limiter) multiplies its own recent rate by that ratio, and so arrives at the engine's.
+//! [limit](super::limit) multiplies its own recent rate by that ratio, and so arrives at the engine's.
 //! The window's level only corrects the ratio, by which it settles at [`LEVEL_WANTED`].
 
 use std::time::Duration;
 
 use ledgerline_runtime::Instant;
 
-use super::{queueing_delay::weight, rate_limiter::backlog_for};
+use super::limit::{backlog_for, weight};
 
 /// Levels are shares of the window's budget, without what the write under way has probably done. From this one on, a
 /// write is always due.
@@ -19,7 +19,7 @@ const LEVEL_WANTED: f64 = 0.54;
 const CORRECTION: f64 = 2.5;
 /// What is left of the rate while the window is full. The stream waits then, and its rate is unknown.
 const SHARE_WHEN_FULL: f64 = 0.5;
-/// The time constant of the stream's rate, which is that of the rate limiter's estimate.
+/// The time constant of the stream's rate, which is that of the limit's estimate.
 const ARRIVALS_SMOOTHED: Duration = Duration::from_secs(1);
 /// Each write counts this much less than the next. The rate spans several, since only some have a sync.
 const DECAY: f64 = 0.6;
@@ -49,7 +49,7 @@ impl DrainMeter {
         self.drained = (bytes >= large_bytes).then_some(sums);
     }
 
-    /// The backlog for which the rate limiter slows the stream to what the engine takes.
+    /// The backlog for which the limit slows the stream to what the engine takes.
     pub fn backlog(&mut self, window_bytes: usize, budget_bytes: usize, now: Instant) -> Duration {
         let (window, budget) = (window_bytes as f64, budget_bytes as f64);
         let (then, left) = std::mem::replace(&mut self.seen, (now, window));

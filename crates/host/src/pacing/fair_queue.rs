@@ -1,6 +1,6 @@
 //! A weighted fair queue, by start-time fair queueing (Goyal, Vin and Cheng, 1996).
 //!
-//! Each flow is served in order of arrival. Flows that keep requests waiting share the served cost in
+//! Each principal's *flow* of requests is served in order of arrival. Flows that keep requests waiting share the served cost in
 //! proportion to their weights. One that asks for less than its share goes next.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,39 +24,23 @@ impl Principal {
     }
 }
 
-/// The requests of one principal. Those of a [heavy hitter](super::heavy_hitter) are kept apart, since it
-/// may be only one of that principal's connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Flow {
-    pub principal: Principal,
-    pub is_heavy: bool,
-}
-
 /// Served cost divided by weight, in fixed point.
 type VirtualTime = u128;
 
 pub struct FairQueue<T> {
     /// A flow stays until the virtual time has caught up with what it was served.
-    flows: BTreeMap<Flow, Backlog<T>>,
+    flows: BTreeMap<Principal, VecDeque<(u32, T)>>,
     /// Every flow, by the virtual time at which its next request starts, and then by order of entry.
-    schedule: BTreeSet<(VirtualTime, u64, Flow)>,
+    schedule: BTreeSet<(VirtualTime, u64, Principal)>,
     now: VirtualTime,
     entries: u64,
     len: usize,
-    cost: u64,
-    /// Of the flows that have requests waiting.
-    weight: u64,
-}
-
-struct Backlog<T> {
-    requests: VecDeque<(u32, T)>,
-    cost: u64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (flows, schedule) = Default::default();
-        Self { flows, schedule, now: 0, entries: 0, len: 0, cost: 0, weight: 0 }
+        Self { flows, schedule, now: 0, entries: 0, len: 0 }
     }
 }
 
@@ -69,31 +53,14 @@ impl<T> FairQueue<T> {
         self.len == 0
     }
 
-    /// Whether `flow` may add a request, if about `room` of cost may wait in all. A flow that is within its
-    /// share of that is refused only at twice as much, so others cannot shut it out by coming first.
-    pub fn has_room(&self, flow: Flow, room: f64) -> bool {
-        let own = self.flows.get(&flow).map_or(0, |backlog| backlog.cost);
-        let weight = u64::from(flow.principal.weight);
-        let share = weight as f64 / self.weight.max(weight) as f64;
-        self.cost as f64 <= if own as f64 <= room * share { 2.0 * room } else { room }
-    }
-
-    pub fn is_waiting(&self, flow: Flow) -> bool {
-        self.flows.get(&flow).is_some_and(|backlog| !backlog.requests.is_empty())
-    }
-
-    pub fn push(&mut self, flow: Flow, cost: u32, request: T) {
+    pub fn push(&mut self, flow: Principal, cost: u32, request: T) {
         let backlog = self.flows.entry(flow).or_insert_with(|| {
             self.entries += 1;
             self.schedule.insert((self.now, self.entries, flow));
-            Backlog { requests: VecDeque::new(), cost: 0 }
+            VecDeque::new()
         });
-        if backlog.requests.is_empty() {
-            self.weight += u64::from(flow.principal.weight);
-        }
-        backlog.requests.push_back((cost, request));
-        backlog.cost += u64::from(cost);
-        (self.len, self.cost) = (self.len + 1, self.cost + u64::from(cost));
+        backlog.push_back((cost, request));
+        self.len += 1;
     }
 
     /// The next request, with its cost.
@@ -114,16 +81,12 @@ impl<T> FairQueue<T> {
             let (start, _, flow) = self.schedule.pop_first()?;
             self.now = start;
             let backlog = self.flows.get_mut(&flow).expect("a scheduled flow has a backlog");
-            let Some((cost, request)) = take(&mut backlog.requests) else {
+            let Some((cost, request)) = take(backlog) else {
                 self.flows.remove(&flow);
                 continue;
             };
-            if backlog.requests.is_empty() {
-                self.weight -= u64::from(flow.principal.weight);
-            }
-            backlog.cost -= u64::from(cost);
-            (self.len, self.cost) = (self.len - 1, self.cost - u64::from(cost));
-            let length = (VirtualTime::from(cost) << 32) / VirtualTime::from(flow.principal.weight);
+            self.len -= 1;
+            let length = (VirtualTime::from(cost) << 32) / VirtualTime::from(flow.weight);
             self.entries += 1;
             self.schedule.insert((start + length, self.entries, flow));
             return Some((cost, request));
@@ -132,11 +95,11 @@ impl<T> FairQueue<T> {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use super::*;
 
-    pub fn flow(id: u64, weight: u32) -> Flow {
-        Flow { principal: Principal { id: ClientId(id), weight }, is_heavy: false }
+    fn flow(id: u64, weight: u32) -> Principal {
+        Principal { id: ClientId(id), weight }
     }
 
     #[test]
@@ -166,18 +129,5 @@ pub(super) mod tests {
             waits.push(std::iter::from_fn(|| queue.pop()).position(|(_, id)| id == 1).unwrap());
         }
         assert_eq!(waits, [0, 99, 100]);
-    }
-
-    #[test]
-    fn a_flow_that_fills_the_queue_leaves_others_room() {
-        let mut queue = FairQueue::default();
-        let mut fill = |id| {
-            while queue.has_room(flow(id, 1), 100.0) {
-                queue.push(flow(id, 1), 1, ());
-            }
-            queue.len()
-        };
-        assert_eq!([fill(0), fill(1)], [101, 152]);
-        assert_eq!((2..1000).map(fill).last(), Some(201));
     }
 }

@@ -14,7 +14,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
-    /// Admitted only when no transaction of a higher priority waits.
+    /// Gets only the capacity that other transactions leave.
     Batch,
     #[default]
     Normal,
@@ -32,6 +32,22 @@ pub enum Refusal {
     },
 }
 
+impl Refusal {
+    /// For a request that would have had to `wait` too long, or has. It should stay away until that queue is gone.
+    pub fn retry_after(wait: Duration) -> Duration {
+        2 * wait.min(GetReadVersion::PATIENCE_MAX / 4)
+    }
+}
+
+/// Whose request a relay passes on, so that a proxy charges it to that client. Clients name none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub client: u64,
+    pub weight: u32,
+    /// `None` for a tenant, all of whose connections count as one.
+    pub connection: Option<u64>,
+}
+
 /// A version at or above that of every commit acknowledged before this request was sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReadVersion {
@@ -44,6 +60,9 @@ pub struct GetReadVersion {
     pub priority: Priority,
     /// How many transactions will share the answer.
     pub transactions: u32,
+    /// How long they can wait for admission. The proxy refuses at once what would wait longer.
+    pub patience: Duration,
+    pub origin: Option<Origin>,
     pub probes: Probes,
     /// The client is itself asking this generation's logs whether they are unsealed.
     pub confirming: Option<GenerationId>,
@@ -67,11 +86,15 @@ pub struct Granted {
     pub stretched_interval: Duration,
     /// How far storage usually is behind the versions that are given out.
     pub storage_lag: Duration,
+    /// Set while the proxy holds work back: a request should then be for at most about so many transactions.
+    pub transactions_max: Option<u32>,
 }
 
 impl GetReadVersion {
     /// Transactions are admitted a request at a time, so requests must stay small.
     pub const TRANSACTIONS_MAX: u32 = 128;
+    /// No request waits longer for admission, which bounds a proxy's queues.
+    pub const PATIENCE_MAX: Duration = Duration::from_secs(1);
 }
 
 /// One attempt to commit. It must never be sent twice.
@@ -83,6 +106,7 @@ pub struct Commit {
     pub priority: Priority,
     /// Others may be waiting in line for this one, so it goes first and waits for no batch to fill.
     pub holds_turn: bool,
+    pub origin: Option<Origin>,
     pub tag: Option<Tag>,
     pub id: CommitId,
     /// Even a blind write has a read version: it bounds how late the attempt can commit.

@@ -387,6 +387,7 @@ fn a_tenant_may_list_a_bounded_add_only_where_it_may_write() {
     let tenant = Tenant { read: vec!["r".into()], write: vec!["w".into()], ..Tenant::default() };
     let is_allowed = |key: &'static str| {
         let commit = Commit {
+            origin: None,
             ordinal: 0,
             run: None,
             priority: Default::default(),

@@ -6,6 +6,7 @@
 
 use std::rc::Rc;
 
+use ledgerline_host::pacing::gate::Flow;
 use ledgerline_protocol::{
     Generation, GenerationId, Process,
     messages::{
@@ -41,7 +42,11 @@ impl Relayable for GetReadVersion {
     const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
 
     fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
-        Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
+        Ok(Self {
+            priority: permitted(self.priority, caller.trust()),
+            origin: Flow::origin(caller),
+            ..self
+        })
     }
 }
 
@@ -52,7 +57,11 @@ impl Relayable for Commit {
     fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
         validate(&self, caller.trust())
             .map_err(|reason| CommitOutcome::NotCommitted(Abort::Invalid(reason)))?;
-        Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
+        Ok(Self {
+            priority: permitted(self.priority, caller.trust()),
+            origin: Flow::origin(caller),
+            ..self
+        })
     }
 }
 

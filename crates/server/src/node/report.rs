@@ -56,6 +56,7 @@ impl Node {
                 .as_ref()
                 .map(|proxy| proxy.commit_wait())
                 .unwrap_or_default(),
+            has_held_back: pipeline.proxy.as_ref().is_some_and(|proxy| proxy.has_held_back()),
             committed_bytes: self.host.metrics.committed_bytes.get(),
             commit_rates: self.host.metrics.commits.rates(self.host.runtime.now()),
             storage,

@@ -5,7 +5,7 @@
 //! its two ends in turn: later gets pass it with up to half of the disk's time, and none waits for ever.
 //! Each tenant has such a backlog of its own, and they share the disk by their weights.
 
-use ledgerline_host::pacing::fair_queue::{FairQueue, Flow, Principal};
+use ledgerline_host::pacing::fair_queue::{FairQueue, Principal};
 
 /// The engine joins the reads of a group whose values are neighbours on disk.
 const GETS_IN_A_GROUP: usize = 16;
@@ -27,7 +27,7 @@ impl<T> Default for ColdQueue<T> {
 
 impl<T> ColdQueue<T> {
     pub fn push(&mut self, principal: Principal, get: T) {
-        self.waiting.push(Flow { principal, is_heavy: false }, 1, get);
+        self.waiting.push(principal, 1, get);
     }
 
     /// Says whether a group may begin. If so, the caller must [take](Self::take_group) it.
