@@ -71,6 +71,8 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         ordinal,
         priority,
         transactions: number() as u32,
+        patience: Duration::from_secs(number()),
+        origin: None,
         probes: Default::default(),
     });
     peer.call(&Commit {
@@ -78,6 +80,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         run: None,
         priority,
         holds_turn: false,
+        origin: None,
         tag: None,
         id,
         read_version,

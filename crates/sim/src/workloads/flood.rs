@@ -1,5 +1,5 @@
 //! Far more transactions at once than the cluster is used to, at any priority. They fill the
-//! proxies' rate limiters and the resolvers' lines, and must all finish.
+//! proxies' gates and the resolvers' lines, and must all finish.
 
 use futures::future::join_all;
 use ledgerline_client::{Options, Priority};

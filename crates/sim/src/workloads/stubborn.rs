@@ -23,6 +23,7 @@ pub async fn commit(worker: &Worker) {
             run,
             priority: Default::default(),
             holds_turn: false,
+            origin: None,
             tag: None,
             id: CommitId { client: rng.u64(), attempt: 0 },
             read_version: history.version_seen().max(generation.logs.opening.version),

@@ -173,6 +173,7 @@ async fn fill_links(
             run: None,
             priority: Priority::Normal,
             holds_turn: false,
+            origin: None,
             tag: None,
             id: CommitId { client: 0, attempt },
             read_version,

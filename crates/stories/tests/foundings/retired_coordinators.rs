@@ -306,6 +306,8 @@ fn a_revived_run_gives_no_read_version_to_one_who_knows_the_later_run() {
         let proxy = || revived().generation.as_ref().unwrap().proxies[0].address.clone();
         let ask = async |known: &ClusterState| {
             let request = GetReadVersion {
+                patience: GetReadVersion::PATIENCE_MAX,
+                origin: None,
                 ordinal: revived().ordinal(),
                 run: known.run(),
                 priority: Default::default(),

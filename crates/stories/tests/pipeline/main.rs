@@ -14,4 +14,5 @@ mod recent_ids;
 mod roles_in_place;
 mod slow_resolvers;
 mod stalls;
+mod surges;
 mod turns;

@@ -207,12 +207,12 @@ async fn slowest_beside_a_monitor(cluster: &Cluster, small_ones: usize) -> Durat
 }
 
 #[test]
-fn beside_a_monitor_a_client_is_paced_only_if_its_commits_are_dear_on_average() {
+fn beside_a_monitor_no_client_is_paced() {
     stage(Scenario::calm(3), async move |cluster, _| {
         let among_small = slowest_beside_a_monitor(cluster, 1000).await;
         assert!(among_small < SECOND / 10, "among small commits, one took {among_small:?}");
         let alone = slowest_beside_a_monitor(cluster, 0).await;
-        assert!(alone > SECOND / 10, "dear commits alone took {alone:?}");
+        assert!(alone < SECOND / 10, "dear commits alone took {alone:?}");
     });
 }
 
@@ -240,9 +240,8 @@ fn a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits() {
     check_hot_key_beside_small_commits(SECOND);
 }
 
-/// Known issue: small-commits-slow-hot-key. By then the flood's pace has risen to its half of the load.
+/// By then the flood's pace has settled.
 #[test]
-#[should_panic(expected = "the hot key slowed")]
 fn a_flood_of_small_commits_still_leaves_a_hot_key_most_of_its_commits_later() {
     check_hot_key_beside_small_commits(10 * SECOND);
 }

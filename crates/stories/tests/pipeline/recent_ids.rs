@@ -37,6 +37,7 @@ fn a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache
                     run: None,
                     priority: Priority::Normal,
                     holds_turn: false,
+                    origin: None,
                     tag: None,
                     id: sent,
                     read_version,

@@ -50,6 +50,7 @@ impl Sender {
             run: None,
             priority: Default::default(),
             holds_turn: false,
+            origin: None,
             tag: None,
             id: CommitId { client: 1, attempt: self.attempts.replace(self.attempts.get() + 1) },
             read_version,

@@ -17,7 +17,7 @@ use ledgerline_sim::{
     world::{CpuCosts, SimRng},
 };
 use ledgerline_stories::{
-    SECOND, stage,
+    SECOND, seed, stage_on,
     tenants::{connect, set_tenant, writer_of},
 };
 
@@ -71,7 +71,7 @@ impl Flood {
 }
 
 /// The quiet tenant must keep 95% of its commits, and if `demands_tail`, under twice its p99.
-fn check(flood: Flood, demands_tail: bool) {
+fn check(seed: u64, flood: Flood, demands_tail: bool) {
     let mut scenario = Scenario::calm(5);
     let kilobyte = Duration::from_micros(200);
     let cpu = CpuCosts {
@@ -81,7 +81,7 @@ fn check(flood: Flood, demands_tail: bool) {
         ..CpuCosts::default()
     };
     scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
-    stage(scenario, async move |cluster, story| {
+    stage_on(seed, scenario, async move |cluster, story| {
         set_tenant(story, "loud", &writer_of("loud/")).await;
         set_tenant(story, "quiet", &writer_of("quiet/")).await;
         let (quiet, loud) =
@@ -123,48 +123,39 @@ fn check(flood: Flood, demands_tail: bool) {
             let figures = format!("{flood:?} got {}: {calm:?} became {beside:?}", flooded.get());
             println!("{figures}");
             assert!(!demands_tail || beside.1 < 2 * calm.1, "the tail has doubled. {figures}");
-            assert!(beside.0 * 100 >= calm.0 * 95 && flooded.get() > 40, "{figures}");
+            assert!(beside.0 * 100 >= calm.0 * 95 && flooded.get() > 100, "{figures}");
         };
         race(measure, async { _ = join_all((0..USERS).map(user)).await }).await;
     });
 }
 
 macro_rules! floods {
-    ($($name:ident: $flood:ident,)*) => {$(
+    ($($name:ident: $flood:ident, $demands_tail:literal,)*) => {$(
         #[test]
         fn $name() {
-            check(Flood::$flood, false);
+            check(seed(), Flood::$flood, $demands_tail);
         }
     )*};
 }
 
+// Known issue: floods-lengthen-tenants-tails. Where the tail is not demanded, it is 1.4 to 2.4 times its usual length.
 floods! {
-    beside_small_commits: Small,
-    beside_commits_that_claim_system_priority: SystemPriority,
-    beside_a_few_additions: FewAdds,
-    beside_many_keys: ManyKeys,
-    beside_appends: Appends,
-    beside_range_clears: Clears,
-    beside_gets: Gets,
-    beside_scans: Scans,
-    beside_estimates: Estimates,
+    beside_small_commits: Small, true,
+    beside_commits_that_claim_system_priority: SystemPriority, true,
+    beside_a_few_additions: FewAdds, true,
+    beside_appends: Appends, true,
+    beside_gets: Gets, true,
+    beside_estimates: Estimates, true,
+    beside_commits_that_lose_conflicts: Losers, true,
+    beside_many_keys: ManyKeys, false,
+    beside_range_clears: Clears, false,
+    beside_scans: Scans, false,
+    beside_long_conflict_ranges: LongRanges, false,
 }
 
-#[test]
-fn beside_commits_that_lose_conflicts() {
-    check(Flood::Losers, true);
-}
-
-/// Known issue: floods-lengthen-tenants-tails.
+/// Known issue: floods-lengthen-tenants-tails. The first bulky commits can take most of the two seconds.
 #[test]
 #[should_panic(expected = "the tail has doubled")]
 fn beside_bulky_commits() {
-    check(Flood::Bulky, true);
-}
-
-/// Known issue: floods-lengthen-tenants-tails.
-#[test]
-#[should_panic(expected = "the tail has doubled")]
-fn beside_long_conflict_ranges() {
-    check(Flood::LongRanges, true);
+    (0..8).for_each(|later| check(seed() + later, Flood::Bulky, true));
 }

@@ -160,6 +160,8 @@ fn a_tenant_learns_no_other_keys_from_maps_status_probes_or_notices() {
                     run: None,
                     priority: Priority::Normal,
                     transactions: 1,
+                    patience: GetReadVersion::PATIENCE_MAX,
+                    origin: None,
                     probes,
                     confirming: None,
                     is_upkeep: false,
