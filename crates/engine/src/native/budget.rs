@@ -2,6 +2,12 @@
 
 const MIB: usize = 1 << 20;
 
+/// More would save copying, but with the journal and a lap's copies the files would pass 1.5 times the data.
+pub const GARBAGE_SHARE: f64 = 0.34;
+/// Partitions double in size with each so many of them.
+const PARTITIONS_FOR_A_DOUBLING: usize = 32_768;
+const DOUBLINGS_MAX: usize = 3;
+
 #[derive(Clone, Copy)]
 pub struct Budget {
     pub memory_bytes: usize,
@@ -10,11 +16,13 @@ pub struct Budget {
     /// The store stands for one so many times as large, and has that much less of the memory and of the journal.
     /// Partitions, leaves and steps keep their sizes. It is 1 except in benchmarks and tests.
     pub scale: usize,
+    /// The collector works once there is this much garbage for each live byte.
+    pub garbage_share: f64,
 }
 
 impl Budget {
     pub const fn new(memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
-        Self { memory_bytes, disk_reserve_bytes, scale: 1 }
+        Self { memory_bytes, disk_reserve_bytes, scale: 1, garbage_share: GARBAGE_SHARE }
     }
 
     /// For one of so many quarantined stores. A third of its share is for an appender's buffer and a record, which
@@ -35,9 +43,12 @@ impl Budget {
         self.kept_bytes() / 16 * sixteenths
     }
 
-    /// A partition is split once it has twice this.
-    pub fn partition_bytes(self) -> usize {
-        (self.memory_bytes / 256).clamp(MIB / 4, MIB).min(self.memory_bytes / 16)
+    /// A partition is split once it has twice this, in a store that has so many. Each takes memory, a part of every
+    /// checkpoint and time at a start, so their number grows only with the logarithm of a huge index. A merge must
+    /// still fit in memory.
+    pub fn partition_bytes(self, partitions: usize) -> usize {
+        let doublings = (partitions / PARTITIONS_FOR_A_DOUBLING).min(DOUBLINGS_MAX);
+        (self.memory_bytes / 256).clamp(MIB / 4, MIB << doublings).min(self.memory_bytes / 16)
     }
 
     /// The most that a flush or the collector writes between two syncs.

@@ -28,10 +28,7 @@ use super::writer::{Record, Writer};
 use crate::values::{FileNumber, Pointer, Reads};
 use crate::{KEY_END, Limit, Result, Rows};
 
-/// A lap begins once there is this much garbage for each live byte. More would save copying, but with the journal
-/// and a lap's copies the files would pass 1.5 times the data.
-const GARBAGE_SHARE_MAX: f64 = 0.34;
-/// On a disk that is nearly full.
+/// On a disk that is nearly full, a lap begins once there is this much garbage for each live byte.
 const GARBAGE_SHARE_MAX_WHEN_SHORT: f64 = 0.05;
 /// A lap copies at most one in so many of the live bytes.
 const LAP_DIVISOR: u64 = 48;
@@ -173,6 +170,7 @@ impl Collector {
         }
         if has_ended || victims.is_empty() {
             (writer.collected_bytes, self.lap) = (0, Lap::default());
+            writer.written.laps += 1;
             self.last_keys.retain(|number, _| writer.files.contains_key(number));
         }
     }
@@ -295,8 +293,10 @@ impl Store {
 impl Writer {
     /// The garbage beyond what is tolerated.
     pub fn debt_bytes(&self) -> u64 {
-        self.garbage_beyond(GARBAGE_SHARE_MAX, self.budget.file_bytes(0), |it| it.live_bytes)
-            .saturating_sub(self.collected_bytes)
+        self.garbage_beyond(self.budget.garbage_share, self.budget.file_bytes(0), |it| {
+            it.live_bytes
+        })
+        .saturating_sub(self.collected_bytes)
     }
 
     fn garbage_beyond(

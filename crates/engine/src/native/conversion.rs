@@ -118,7 +118,7 @@ fn unless_changed(old: Box<dyn OldTables>, run: Run, is_sound: bool) -> Result<B
 fn adopt(old: Box<dyn OldTables>, setting: Setting) -> Result<Store> {
     let mut checkpoint = Checkpoint::blank();
     (setting.diagnose)(&mut || {
-        survey(&*old, setting.budget.partition_bytes()).map(|found| checkpoint = found)
+        survey(&*old, setting.budget.partition_bytes(0)).map(|found| checkpoint = found)
     })?;
     let has_room = has_found_room(old.clear_away_unknown_files())?;
     let mut store = Store::new(Writer::at(checkpoint, &setting, Some(old))?, setting);

@@ -21,7 +21,7 @@ fn key(row: u32) -> Vec<u8> {
 
 /// A terabyte's index has 50 GB, which is 200 times its journal. So has this one, of 13 MB.
 fn open(folder: &Arc<MemoryFolder>, memory_bytes: usize) -> Store {
-    let budget = Budget { memory_bytes, disk_reserve_bytes: 0, scale: 4096 };
+    let budget = Budget { scale: 4096, ..Budget::new(memory_bytes, 0) };
     Store::open(setting(folder, budget), None).unwrap()
 }
 

@@ -90,7 +90,7 @@ impl Upkeep<'_> {
         let mut flush = Flush {
             store: self.store,
             merge,
-            partition_bytes: self.budget.partition_bytes(),
+            partition_bytes: self.partition_bytes(),
             keeps_cached: self.memory.used + self.memory.paged_out > self.memory_limit() / 2,
             merge_divisor_max: if self.memory.paged_out > 2 * self.memory.used { 5 } else { 3 },
             work_bytes: 0,

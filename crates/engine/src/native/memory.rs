@@ -74,9 +74,13 @@ impl Writer {
         self.memory.used <= self.memory_limit()
     }
 
+    pub fn partition_bytes(&self) -> usize {
+        self.budget.partition_bytes(self.unflushed.len())
+    }
+
     /// The size of its layer, if it is due to be split.
     pub fn large_bytes(&self, Partition { layer, .. }: &Partition) -> Option<usize> {
-        (layer.bytes() >= 2 * self.budget.partition_bytes() && layer.leaves().len() >= 4)
+        (layer.bytes() >= 2 * self.partition_bytes() && layer.leaves().len() >= 4)
             .then(|| layer.bytes())
     }
 }

@@ -77,6 +77,8 @@ struct Running {
 }
 
 impl NativeEngine {
+    pub const GARBAGE_SHARE: f64 = super::budget::GARBAGE_SHARE;
+
     /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. With less than
     /// `disk_reserve_bytes` free, the node's cluster refuses commits.
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
@@ -91,7 +93,7 @@ impl NativeEngine {
         disk_reserve_bytes: u64,
         scale: usize,
     ) -> Self {
-        let budget = Budget { memory_bytes, disk_reserve_bytes, scale };
+        let budget = Budget { scale, ..Budget::new(memory_bytes, disk_reserve_bytes) };
         Self::over(Slot::new(
             path_of(folder, Place::Live),
             Condition::Sound,
@@ -103,6 +105,18 @@ impl NativeEngine {
     /// What the live store has written since it was opened.
     pub fn written(&self) -> Result<Written> {
         self.slot.blocking(|running| Ok(running.store.writer.lock().written))
+    }
+
+    /// What the runs of the live store take.
+    pub fn index_bytes(&self) -> Result<u64> {
+        self.slot
+            .inline(|store| store.index.partitions.read().iter().map(|it| it.run_bytes()).sum())
+    }
+
+    /// Has a new engine leave `share` bytes of garbage for each live one, in place of [`Self::GARBAGE_SHARE`].
+    pub fn tolerating_garbage(mut self, share: f64) -> Self {
+        Arc::get_mut(&mut self.slot).expect("it is new").own_budget.garbage_share = share;
+        self
     }
 
     /// Lets the stores of this folder be RocksDB's. Otherwise such a store is refused, and left as it is.

@@ -372,7 +372,7 @@ impl<'a> Upkeep<'a> {
     /// where no more writes come, a little garbage is enough.
     fn drop_cleared_rows(&mut self, free_bytes: u64) -> Result<bool> {
         let is_short = self.is_short_of_room(free_bytes);
-        let slack = self.budget.partition_bytes() as u64 / 4;
+        let slack = self.partition_bytes() as u64 / 4;
         let places = self.ranked(|it, unflushed| {
             let (layer_bytes, clears) = (it.layer.bytes() as u64, it.layer.clears());
             let left_bytes = if it.is_resident {

@@ -35,6 +35,8 @@ pub struct Written {
     pub deltas: u64,
     pub journal: u64,
     pub checkpoints: u64,
+    /// Not bytes: how often the collector has been through all keys.
+    pub laps: u64,
 }
 
 pub struct Writer {

@@ -1,6 +1,6 @@
 //! What one storage server sees of Quillbox: the same keys, sizes and skew, without the checks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use ledgerline_engine::Direction;
@@ -35,6 +35,23 @@ pub struct Note {
     parts: u64,
 }
 
+impl Note {
+    /// Its index, place and value in each index. The last bit of a tag tells a note's two apart.
+    fn entries(self, id: u64) -> [(u8, u64, &'static [u8]); 5] {
+        let word = |since: u64| (since + id).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        [
+            (BY_TIME, self.saved, &[]),
+            (BY_TITLE, word(self.titled), &[]),
+            (BY_TAG, word(self.tagged) >> 48 | 1, &[]),
+            (BY_TAG, word(0) >> 48 & !1, &[]),
+            (CHANGES, self.saved, &[1; 3]),
+        ]
+    }
+}
+
+/// `None` while the job replays what its store already has.
+pub type Out<'a, 'b> = &'a mut Option<&'b mut MutationsBuilder>;
+
 /// About what a folder takes, if that is the median note's size.
 pub fn folder_bytes(note_bytes: usize) -> usize {
     8900 + 73 * note_bytes
@@ -42,6 +59,8 @@ pub fn folder_bytes(note_bytes: usize) -> usize {
 
 pub struct Job {
     random: SmallRng,
+    /// Reads have their own, so that the writes can be replayed without them.
+    reading: SmallRng,
     noise: Vec<u8>,
     /// The median.
     note_bytes: usize,
@@ -58,6 +77,7 @@ impl Job {
         let notes = vec![[Note::default(); NOTES]; folders];
         let mut job = Self {
             random,
+            reading: SmallRng::seed_from_u64(2),
             noise,
             note_bytes,
             folders: notes,
@@ -68,14 +88,20 @@ impl Job {
         job
     }
 
+    pub fn folders(&self) -> u64 {
+        self.folders.len() as u64
+    }
+
     /// Loads the folder whose turn this is. The order is scattered, as with many loaders.
-    pub fn fill(&mut self, turn: usize, version: Version, out: &mut MutationsBuilder) {
-        let folder = self.scatter(turn);
-        out.push(Mutation::new(MutationKind::Set, &key(folder, HEADER, &[]), &[1; 65]));
+    pub fn fill(&mut self, turn: u64, version: Version, out: Out) {
+        let folder = self.scatter(turn as usize);
+        if let Some(out) = out {
+            out.push(Mutation::new(MutationKind::Set, &key(folder, HEADER, &[]), &[1; 65]));
+        }
         (0..NOTES).for_each(|note| self.write(folder, note, version, out));
     }
 
-    pub fn save(&mut self, version: Version, out: &mut MutationsBuilder) {
+    pub fn save(&mut self, version: Version, out: Out) {
         let (folder, note) = self.editors.pop_front().expect("there is an editor");
         let next = if self.random.random_bool(0.1) { self.pick() } else { (folder, note) };
         self.editors.push_back(next);
@@ -84,20 +110,31 @@ impl Job {
             false => (folder, note, 1),
         };
         (0..notes).for_each(|step| self.write(folder, (note + 7 * step) % NOTES, version, out));
+        self.last_saved = (folder, note);
+        let Some(out) = out else { return };
         for counter in 1..3 {
             out.push(Mutation::new(MutationKind::Add, &key(folder, COUNTERS, &[counter]), &[1; 8]));
         }
-        self.last_saved = (folder, note);
+    }
+
+    /// The range of a folder that is drawn as for a save, less its header and counters, and the keys that it must have.
+    pub fn draw_folder(&mut self) -> (Range<Vec<u8>>, BTreeSet<Vec<u8>>) {
+        let ((folder, _), mut keys) = (self.pick_to_read(), BTreeSet::new());
+        for (id, note) in (0..).zip(self.folders[folder]) {
+            keys.extend((0..note.parts).map(|part| key(folder, RECORDS, &[id, part])));
+            keys.extend(note.entries(id).map(|(index, at, _)| key(folder, index, &[at, id])));
+        }
+        (key(folder, RECORDS, &[])..key(folder, COUNTERS, &[]), keys)
     }
 
     /// The reads of one transaction. There are three transactions for each save, and each goes to
     /// one of three replicas, so a server sees one for each save that it applies.
     pub fn reads(&mut self) -> Vec<Read> {
-        let draw: f64 = self.random.random();
+        let draw: f64 = self.reading.random();
         let (folder, note) = match draw {
             ..0.33 => self.editors[0],
             ..0.63 => self.last_saved,
-            _ => self.pick(),
+            _ => self.pick_to_read(),
         };
         let get = |note: usize| Read::Get(key(folder, RECORDS, &[note as u64, 0]));
         let changes = |from| {
@@ -125,7 +162,7 @@ impl Job {
         reads
     }
 
-    fn write(&mut self, folder: usize, note: usize, version: Version, out: &mut MutationsBuilder) {
+    fn write(&mut self, folder: usize, note: usize, version: Version, out: Out) {
         let normal: f64 = (0..12).map(|_| self.random.random::<f64>()).sum::<f64>() - 6.0;
         let bytes =
             HEAD_BYTES + ((self.note_bytes as f64 * (1.29 * normal).exp()) as usize).min(200_000);
@@ -138,7 +175,7 @@ impl Job {
         let parts = bytes.div_ceil(PART_BYTES) as u64;
         let new = Note { saved: version.0, titled, tagged, parts };
         self.folders[folder][note] = new;
-        let id = note as u64;
+        let (id, Some(out)) = (note as u64, out) else { return };
         let mut push = |kind, key: Vec<u8>, value| out.push(Mutation::new(kind, &key, value));
         for (part, value) in (0..).zip(body.chunks(PART_BYTES)) {
             push(MutationKind::Set, key(folder, RECORDS, &[id, part]), value);
@@ -146,14 +183,7 @@ impl Job {
         for part in new.parts..old.parts {
             push(MutationKind::Clear, key(folder, RECORDS, &[id, part]), &[]);
         }
-        let word = |since: u64| (since + id).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        for (index, from, to, value) in [
-            (BY_TIME, old.saved, new.saved, &[][..]),
-            (BY_TITLE, word(old.titled), word(new.titled), &[]),
-            (BY_TAG, word(old.tagged) >> 48, word(new.tagged) >> 48, &[]),
-            (BY_TAG, word(0) >> 48, word(0) >> 48, &[]),
-            (CHANGES, old.saved, new.saved, &[1; 3]),
-        ] {
+        for ((index, from, _), (_, to, value)) in old.entries(id).into_iter().zip(new.entries(id)) {
             if old.parts > 0 && from != to {
                 push(MutationKind::Clear, key(folder, index, &[from, id]), &[]);
             }
@@ -163,10 +193,20 @@ impl Job {
         }
     }
 
-    /// Squaring a uniform draw gives Zipf 0.5.
     fn pick(&mut self) -> (usize, usize) {
-        let rank = (self.random.random::<f64>().powi(2) * self.folders.len() as f64) as usize;
-        (self.scatter(rank), self.random.random_range(0..NOTES))
+        let draws = self.random.random();
+        self.note_at(draws)
+    }
+
+    fn pick_to_read(&mut self) -> (usize, usize) {
+        let draws = self.reading.random();
+        self.note_at(draws)
+    }
+
+    /// Squaring a uniform draw gives Zipf 0.5.
+    fn note_at(&self, [folder, note]: [f64; 2]) -> (usize, usize) {
+        let rank = (folder.powi(2) * self.folders.len() as f64) as usize;
+        (self.scatter(rank), (note * NOTES as f64) as usize)
     }
 
     fn scatter(&self, rank: usize) -> usize {

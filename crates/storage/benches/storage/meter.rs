@@ -45,11 +45,15 @@ impl Reading {
         let micros = |time: Duration| time.as_secs_f64() * 1e6 / count as f64;
         let threads = now.times.iter().map(|(name, time)| {
             let before = self.times.get(name).copied().unwrap_or_default();
-            format!("{name} {:.1}", micros(time.saturating_sub(before)))
+            format!(
+                "{} {:.1}",
+                name.trim_start_matches("engine-"),
+                micros(time.saturating_sub(before))
+            )
         });
         format!(
             "{:.0} B sent, written {:.2} times; {:.2} cold reads, {:.0} B from disk; {:.1} µs ({})\n  \
-             bytes of new values {:.0}, moved values {:.0}, index {:.0} (runs {:.0}, journal {:.0}, checkpoints {:.0})",
+             bytes of new values {:.0}, moved values {:.0}, index {:.0} (runs {:.0}, journal {:.0}, checkpoints {:.0}); {} laps ended",
             each(|reading| reading.sent_bytes),
             each(|reading| reading.written_bytes) / each(|reading| reading.sent_bytes),
             each(|reading| reading.cold_reads),
@@ -62,6 +66,7 @@ impl Reading {
             each(|it| it.by_kind.runs),
             each(|it| it.by_kind.journal),
             each(|it| it.by_kind.checkpoints),
+            now.by_kind.laps - self.by_kind.laps,
         )
     }
 }
