@@ -39,7 +39,7 @@ pub use snapshots::{SNAPSHOT_MEMORY_DIVISOR, Snapshots};
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
 
 /// The layout of the stores that this release writes. Layouts 1 and 2 were RocksDB's.
-pub const LAYOUT: u8 = 4;
+pub const LAYOUT: u8 = 5;
 
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

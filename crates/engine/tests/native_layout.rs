@@ -11,7 +11,7 @@ use futures::executor::block_on;
 use ledgerline_engine::{Direction, Engine, KEY_END, Limit, NativeEngine, SimpleBatch};
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/layouts");
-const SAMPLES: [&str; 3] = ["3", "3-with-parity", "4"];
+const SAMPLES: [&str; 4] = ["3", "3-with-parity", "4", "5"];
 /// So little that a sample has many partitions, some with several runs.
 const MEMORY_BYTES: usize = 64 << 10;
 const ROUNDS: u8 = 42;

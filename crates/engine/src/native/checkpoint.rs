@@ -24,7 +24,7 @@ use crate::{EngineError, LAYOUT, Result};
 pub const NAME: &str = "CHECKPOINT";
 pub const COPY_NAME: &str = "CHECKPOINT.copy";
 const DRAFT_NAME: &str = "CHECKPOINT.new";
-/// It differs only in that its journal has no [patched metadata](super::metadata).
+/// It only lacks what later ones may have: [patched metadata](super::metadata) from 4 on, and [signposts](super::run) from 5.
 const OLDEST_LAYOUT: u8 = 3;
 
 #[derive(Serialize, Deserialize)]

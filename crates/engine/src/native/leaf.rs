@@ -175,10 +175,43 @@ pub fn get<'a>(leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
         .map(Encoded::entry)
 }
 
-/// The entry of the last row at or before `key`.
-pub fn floor<'a>(leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
-    let Found { row, last_skipped, .. } = search(&mut prefetched(leaf), 0, key);
-    row.filter(|row| row.suffix == &key[row.shared..]).or(last_skipped).map(Encoded::entry)
+/// The last row of a leaf that is at or before some key.
+#[derive(Clone, Copy)]
+pub struct Floor<'a> {
+    row: Encoded<'a>,
+    /// How much its key shares with that one.
+    matched: usize,
+    /// The rows after it.
+    rest: &'a [u8],
+}
+
+impl<'a> Floor<'a> {
+    #[inline]
+    pub fn of(leaf: &'a [u8], key: &[u8]) -> Option<Self> {
+        Self::after(prefetched(leaf), 0, key)
+    }
+
+    /// Searches only the `rows` at the end of a leaf. The first of them has the key of `known`, which is the floor of
+    /// `key` in another leaf.
+    #[inline]
+    pub fn beyond(known: Floor, mut rows: &'a [u8], key: &[u8]) -> Self {
+        let (row, matched) = (Encoded::take(&mut rows).expect("a malformed offset"), known.matched);
+        Self::after(rows, matched, key).unwrap_or(Self { row, matched, rest: rows })
+    }
+
+    #[inline]
+    fn after(rows: &'a [u8], matched: usize, key: &[u8]) -> Option<Self> {
+        let mut rest = rows;
+        let Found { row, skipped, last_skipped, matched } = search(&mut rest, matched, key);
+        match row.filter(|row| row.suffix == &key[row.shared..]) {
+            Some(row) => Some(Self { row, matched: key.len(), rest }),
+            None => last_skipped.map(|row| Self { row, matched, rest: &rows[skipped.len()..] }),
+        }
+    }
+
+    pub fn entry(self) -> Entry<'a> {
+        self.row.entry()
+    }
 }
 
 /// The entries alone, which spares building the keys.
@@ -278,7 +311,7 @@ impl Position {
 
     /// Goes to the first row that is not below `target`.
     pub fn seek(&mut self, leaf: &[u8], target: &[u8]) {
-        let mut rest = leaf;
+        let mut rest = prefetched(leaf);
         let row = search(&mut rest, 0, target).row;
         self.go_to(row, leaf.len() - rest.len(), target);
     }
@@ -292,18 +325,12 @@ impl Position {
         }
     }
 
-    /// Goes to the last row at or before `target`, or else the first. Of a key that is below `target`, it then has
-    /// only the start that they share.
-    pub fn seek_floor(&mut self, leaf: &[u8], target: &[u8]) {
-        let mut rest = leaf;
-        let Found { row, skipped, last_skipped, matched } = search(&mut rest, 0, target);
-        match last_skipped.filter(|_| row.is_none_or(|it| it.suffix != &target[it.shared..])) {
-            Some(below) => {
-                let below = Encoded { shared: matched, suffix: &[], ..below };
-                self.go_to(Some(below), skipped.len(), target);
-            }
-            None => self.go_to(row, leaf.len() - rest.len(), target),
-        }
+    /// Goes to the `floor` of `target`, or without one to the first row. Of the floor's key, it then has only the start
+    /// that `target` shares.
+    pub fn seek_floor(&mut self, leaf: &[u8], floor: Option<Floor>, target: &[u8]) {
+        let Some(Floor { row, matched, rest }) = floor else { return self.seek(leaf, target) };
+        let row = Encoded { shared: matched, suffix: &[], ..row };
+        self.go_to(Some(row), leaf.len() - rest.len(), target);
     }
 
     #[inline(always)]

@@ -8,7 +8,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use super::layer::{KeyRange, Layer};
-use super::leaf::{Entry, Position};
+use super::leaf::{Entry, Floor, Position};
 use super::records::{Attempt, Reach, Records};
 use super::run::{self, Directory};
 
@@ -96,7 +96,7 @@ enum Leaves<'a> {
     Layer(&'a Layer, usize),
     /// Those that are `ready`, and then those from the `next` fence on.
     Run {
-        fences: &'a [u8],
+        directory: Directory<'a>,
         next: Position,
         ready: VecDeque<Arc<[u8]>>,
         read: usize,
@@ -114,10 +114,12 @@ impl<'a> Source<'a> {
         Self::new(Leaves::Layer(layer, 0), Clears::Layer(&layer.clears()[passed..]))
     }
 
-    fn of_run(Directory { clears, fences }: Directory<'a>, start: &[u8]) -> Self {
+    fn of_run(directory @ Directory { clears, .. }: Directory<'a>, start: &[u8]) -> Self {
         let (next, ready, mut clear) = <(Position, _, Position)>::default();
-        clear.seek_floor(clears, start);
-        Self::new(Leaves::Run { fences, next, ready, read: 0 }, Clears::Run(clears, clear))
+        if !clears.is_empty() {
+            clear.seek_floor(clears, Floor::of(clears, start), start);
+        }
+        Self::new(Leaves::Run { directory, next, ready, read: 0 }, Clears::Run(clears, clear))
     }
 
     fn new(leaves: Leaves<'a>, clears: Clears<'a>) -> Self {
@@ -139,7 +141,7 @@ impl<'a> Source<'a> {
         }
         match &mut self.leaves {
             Leaves::Layer(layer, next) => *next = layer.place_of(key),
-            Leaves::Run { fences, next, .. } => next.seek_floor(fences, key),
+            Leaves::Run { directory, next, .. } => directory.seek(next, key),
         }
         while let Some(leaf) = self.leaves.next(scope)?
             && !self.enter(leaf, key)
@@ -172,15 +174,18 @@ impl Leaves<'_> {
             Self::Layer(layer, next) => {
                 Ok(layer.leaf_at(std::mem::replace(next, *next + 1)).cloned())
             }
-            Self::Run { fences, next, ready, read } => {
-                if ready.is_empty() {
-                    let is_short = scope.reach == Reach::Cache && *read < SINGLE_LEAVES_MAX;
-                    let count = if is_short { 1 } else { LEAVES_AT_ONCE_MAX.min(3 * *read + 1) };
-                    let mut wanted = Vec::new();
-                    while wanted.len() < count && next.key().is_some_and(|it| it < scope.end) {
-                        wanted.push(run::decode_fence(next.entry(fences)).0);
-                        next.advance(fences);
-                    }
+            Self::Run { directory: Directory { fences, .. }, next, ready, read } => {
+                let mut wanted = std::iter::from_fn(|| {
+                    next.key().filter(|it| *it < scope.end)?;
+                    let leaf = run::decode_fence(next.entry(fences)).0;
+                    next.advance(fences);
+                    Some(leaf)
+                });
+                if scope.reach == Reach::Cache && *read < SINGLE_LEAVES_MAX {
+                    *read += 1;
+                    return wanted.next().map(|it| scope.records.page(it, scope.reach)).transpose();
+                } else if ready.is_empty() {
+                    let wanted = Vec::from_iter(wanted.take(LEAVES_AT_ONCE_MAX.min(3 * *read + 1)));
                     *ready = scope.records.pages(&wanted, scope.reach)?.into();
                     *read += wanted.len();
                 }

@@ -113,12 +113,21 @@ impl Records {
         taken
     }
 
+    pub fn page(&self, pointer: Pointer, reach: Reach) -> Attempt<Arc<[u8]>> {
+        let cached = self.files.cache().share(pointer);
+        match cached.or_else(|| self.ask_kernel(pointer, |page| page.into())) {
+            Some(page) => Ok(page),
+            None if reach == Reach::Cache => Err(Miss::Cold),
+            None => Ok(self.pages(&[pointer], reach)?.swap_remove(0)),
+        }
+    }
+
     pub fn pages(&self, pointers: &[Pointer], reach: Reach) -> Attempt<Vec<Arc<[u8]>>> {
         let (cache, mut reads) = (self.files.cache(), Reads::default());
         let mut pages = vec![None; pointers.len()];
         for (slot, &pointer) in pointers.iter().enumerate() {
             if reach != Reach::Bulk {
-                pages[slot] = cache.get(pointer, |page| page.into());
+                pages[slot] = cache.share(pointer);
                 if pages[slot].is_none() && pointers.len() <= INLINE_PAGES_MAX {
                     pages[slot] = self.ask_kernel(pointer, |page| page.into());
                 }

@@ -1,12 +1,14 @@
 //! A run: a layer on disk. Its leaves are records of a value file, and so is the directory that follows them.
 //!
 //! ```text
-//! directory   the length of the clears (LEB128), the clears, and the fences. Both are encoded as leaves
+//! directory   the signposts, if it has any; the length of the clears (LEB128), the clears, and the fences
+//! signposts   the byte 1, which no length of clears is; their length (LEB128), and some of the fences' keys.
+//!             The value of each is its fence's offset (LEB128)
 //! clear       the start of the range as key, and its end as value
 //! fence       the shortest key that parts a leaf from the one before. The value is a pointer and a Bloom filter
 //! ```
 //!
-//! A partition's oldest run has empty filters, since most reads that get so far find their key.
+//! All three lists are encoded as leaves. A partition's oldest run has empty filters, since most reads that get so far find their key.
 
 use std::io;
 use std::ops::Range;
@@ -15,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::layer::{KeyRange, Layer};
-use super::leaf::{self, Cursor, Entry, Tombstones};
+use super::leaf::{self, Cursor, Entry, Floor, Position, Tombstones};
 use crate::values::{Appender, FileNumber, Pointer};
 
 /// Seeds the checksums of leaves and directories. No row has this key.
@@ -23,6 +25,9 @@ pub const RECORD_KEY: &[u8] = crate::KEY_END;
 /// These let about one absent key in a hundred through.
 const FILTER_BITS_PER_KEY: usize = 10;
 const FILTER_PROBES: u32 = 5;
+const HAS_SIGNPOSTS: u8 = 1;
+/// A search walks half of the signposts, and then half of so many bytes of fences. An oldest run has about 12,000.
+const BYTES_FOR_A_SIGNPOST: usize = 448;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Run {
@@ -59,10 +64,11 @@ impl Run {
             leaf::push(&mut clears, previous, (&clear.start, Entry::Inline(&clear.end)));
             previous = &clear.start;
         }
-        let mut directory = postcard::to_stdvec(&clears).expect("a Vec takes any write");
+        let (mut fences, mut signposts, mut last_signpost) = (Vec::new(), Vec::new(), &[][..]);
         let (start, mut rows, mut deleted_rows, mut value_bytes) = (file.len(), 0, 0, 0);
         let (mut key, mut hashes, mut body) = (Vec::new(), Vec::new(), Vec::new());
         let mut previous = None;
+        let mut last_offset = 0;
         for leaf in layer.leaves() {
             let first = leaf::first_key(leaf);
             let fence = previous.map_or(&[][..], |_| &first[..=leaf::shared_bytes(&key, first)]);
@@ -83,9 +89,16 @@ impl Run {
             for (byte, bit) in hashes.drain(..).flat_map(|hash| probes(hash, filter_bytes)) {
                 body[filter_start + byte] |= bit;
             }
-            leaf::push(&mut directory, previous.unwrap_or_default(), (fence, Entry::Inline(&body)));
+            if fences.len() >= last_offset + BYTES_FOR_A_SIGNPOST {
+                let offset = postcard::to_stdvec(&fences.len()).expect("a Vec takes any write");
+                leaf::push(&mut signposts, last_signpost, (fence, Entry::Inline(&offset)));
+                (last_signpost, last_offset) = (fence, fences.len());
+            }
+            leaf::push(&mut fences, previous.unwrap_or_default(), (fence, Entry::Inline(&body)));
             previous = Some(fence);
         }
+        let directory =
+            Directory { signposts: &signposts, clears: &clears, fences: &fences }.encode();
         let directory = file.append(RECORD_KEY, &directory)?;
         Ok(Self { directory, bytes: file.len() - start, rows, deleted_rows, value_bytes })
     }
@@ -100,26 +113,59 @@ fn probes(hash: u64, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
 
 #[derive(Clone, Copy, Default)]
 pub struct Directory<'a> {
+    signposts: &'a [u8],
     pub clears: &'a [u8],
     pub fences: &'a [u8],
 }
 
 impl<'a> Directory<'a> {
     pub fn new(record: &'a [u8]) -> Self {
-        let (clears, fences) = postcard::take_from_bytes(record).expect("a malformed directory");
-        Self { clears, fences }
+        let take = |bytes| postcard::take_from_bytes(bytes).expect("a malformed directory");
+        let (signposts, rest) =
+            record.strip_prefix(&[HAS_SIGNPOSTS]).map_or((&[][..], record), take);
+        let (clears, fences) = take(rest);
+        Self { signposts, clears, fences }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut record = Vec::new();
+        if !self.signposts.is_empty() {
+            postcard::to_io(&(HAS_SIGNPOSTS, self.signposts), &mut record)
+                .expect("a Vec takes any write");
+        }
+        postcard::to_io(self.clears, &mut record).expect("a Vec takes any write");
+        record.extend_from_slice(self.fences);
+        record
+    }
+
+    /// The last fence at or before `key`.
+    #[inline]
+    fn floor(self, key: &[u8]) -> Option<Floor<'a>> {
+        let Some(signpost) = Floor::of(self.signposts, key) else {
+            return Floor::of(self.fences, key);
+        };
+        let offset: usize =
+            postcard::from_bytes(inline(signpost.entry())).expect("a malformed signpost");
+        let rest = &self.fences[offset..];
+        leaf::prefetched(&rest[..rest.len().min(BYTES_FOR_A_SIGNPOST)]);
+        Some(Floor::beyond(signpost, rest, key))
+    }
+
+    /// Takes `position` to the fence of the leaf that may have `key`.
+    pub fn seek(self, position: &mut Position, key: &[u8]) {
+        position.seek_floor(self.fences, self.floor(key), key);
     }
 
     /// The leaf that may have `key`.
     pub fn leaf_of(self, key: &[u8]) -> Option<Pointer> {
-        let (pointer, filter) = decode_fence(leaf::floor(self.fences, key)?);
+        let (pointer, filter) = decode_fence(self.floor(key)?.entry());
         let is_set = |(byte, bit): (usize, u8)| filter[byte] & bit != 0;
         (filter.is_empty() || probes(XxHash3_64::oneshot(key), filter.len()).all(is_set))
             .then_some(pointer)
     }
 
     pub fn clears_key(self, key: &[u8]) -> bool {
-        leaf::floor(self.clears, key).is_some_and(|end| key < inline(end))
+        Floor::of(self.clears, key).is_some_and(|it| key < inline(it.entry()))
     }
 
     pub fn clears(self) -> Vec<KeyRange> {
@@ -134,17 +180,18 @@ impl<'a> Directory<'a> {
 
     /// Shows `visit` the fences from `start` on, with their leaves, for as long as it returns true.
     pub fn visit_fences(self, start: &[u8], mut visit: impl FnMut(&[u8], Entry) -> bool) {
-        let mut key = Vec::new();
-        let mut cursor = Cursor::new(self.fences, start, &mut key);
-        while cursor.row().is_some_and(|(fence, entry)| visit(fence, entry)) {
-            cursor.advance();
+        let mut at = Position::default();
+        self.seek(&mut at, start);
+        at.skip_to(self.fences, start);
+        while at.key().is_some_and(|fence| visit(fence, at.entry(self.fences))) {
+            at.advance(self.fences);
         }
     }
 
     /// The leaves that may have rows of `range`.
     pub fn leaves_in(self, range: Range<&[u8]>) -> Vec<Pointer> {
         let mut leaves =
-            Vec::from_iter(leaf::floor(self.fences, range.start).map(|it| decode_fence(it).0));
+            Vec::from_iter(self.floor(range.start).map(|it| decode_fence(it.entry()).0));
         self.visit_fences(range.start, |fence, entry| {
             leaves
                 .extend((range.start < fence && fence < range.end).then(|| decode_fence(entry).0));
@@ -161,4 +208,49 @@ pub fn inline(entry: Entry<'_>) -> &[u8] {
 
 pub fn decode_fence(entry: Entry<'_>) -> (Pointer, &[u8]) {
     postcard::take_from_bytes(inline(entry)).expect("a malformed fence")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::files::MemoryFolder;
+    use crate::values::ValueFiles;
+
+    #[test]
+    fn signposts_lead_to_the_fences_that_a_walk_finds() {
+        // Some keys are prefixes of others.
+        let key = |row: u32| format!("k{row:05}").trim_end_matches('0').as_bytes().to_vec();
+        let (keys, value) = (Vec::from_iter((0..9000).step_by(3).map(key)), [7; 600]);
+        let rows = Vec::from_iter(keys.iter().map(|it| (&it[..], Entry::Inline(&value))));
+        let mut layer = Layer::new(&[]..crate::KEY_END);
+        layer.install(&mut layer.merging(&rows, Tombstones::Drop, &mut |_| {}));
+        layer.add_clear(b"a"..b"b");
+        let files = ValueFiles::open(Arc::new(MemoryFolder::default())).unwrap();
+        let mut file = files.create(1).unwrap();
+        let run = Run::write(&layer, Tombstones::Drop, &mut file).unwrap();
+        file.sync().unwrap();
+        let (mut reads, mut record) = (crate::values::Reads::default(), Vec::new());
+        reads.add(0, RECORD_KEY, run.directory, files.get(1).unwrap());
+        reads.run(|_, it| record = it.into()).unwrap();
+
+        let posted = Directory::new(&record);
+        assert!(leaf::entries(posted.signposts).count() > 10 && posted.clears_key(b"a"));
+        let plain = Directory { signposts: &[], ..posted }.encode();
+        let (plain, mut all) = (Directory::new(&plain), Vec::new());
+        plain.visit_fences(&[], |fence, _| {
+            all.push(fence.to_vec());
+            true
+        });
+        for key in (0..9100).map(key) {
+            assert_eq!(posted.leaf_of(&key), plain.leaf_of(&key));
+            let mut next = Vec::new();
+            posted.visit_fences(&key, |fence, _| {
+                next.push(fence.to_vec());
+                next.len() < 2
+            });
+            assert!(next.iter().eq(all.iter().filter(|it| **it >= key).take(2)));
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! A place is written only once, so an entry is never stale. Eviction is by generalized CLOCK: a hit raises an
 //! entry's count, and a hand goes round, lowers each count, and evicts what it finds at zero.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use indexmap::IndexMap;
@@ -11,8 +12,8 @@ use rustc_hash::FxBuildHasher;
 
 use super::Pointer;
 
-/// What a table spends on an entry, with its spare room.
-const ENTRY_BYTES: usize = 112;
+/// What a table spends on an entry, with its spare room, and the value's reference counts.
+const ENTRY_BYTES: usize = 128;
 /// A table grows while the lock is held, so each has only a small part of the entries.
 const TABLES: usize = 256;
 /// Values within so many bytes of a file share a table, where a scan finds them side by side.
@@ -40,7 +41,7 @@ pub struct Entries {
 }
 
 struct Entry {
-    value: Box<[u8]>,
+    value: Arc<[u8]>,
     count: u8,
 }
 
@@ -62,6 +63,11 @@ impl Cache {
 
     pub fn get<T>(&self, pointer: Pointer, take: impl FnOnce(&[u8]) -> T) -> Option<T> {
         self.lock().get(pointer).map(take)
+    }
+
+    /// For a reader that keeps the value for a while.
+    pub fn share(&self, pointer: Pointer) -> Option<Arc<[u8]>> {
+        self.lock().hit(pointer).cloned()
     }
 
     pub fn insert(&self, pointer: Pointer, value: &[u8]) {
@@ -119,6 +125,10 @@ impl Default for Entries {
 
 impl Entries {
     pub fn get(&mut self, pointer: Pointer) -> Option<&[u8]> {
+        self.hit(pointer).map(|it| &it[..])
+    }
+
+    fn hit(&mut self, pointer: Pointer) -> Option<&Arc<[u8]>> {
         let entry = self.tables[table_of(pointer)].get_mut(&pointer)?;
         if entry.count < COUNT_MAX {
             entry.count += 1;
