@@ -70,6 +70,12 @@ impl Lap {
         partition.runs[partition.runs_spared(&self.victims)..].iter().map(|run| run.bytes).sum()
     }
 
+    /// The victims that rows can point to. Without any, a lap need not read the index.
+    fn value_files(&self, writer: &Writer) -> FxHashSet<FileNumber> {
+        let has_runs = |number| writer.files.get(number).is_some_and(|it| it.has_runs);
+        self.victims.iter().filter(|it| !has_runs(*it)).copied().collect()
+    }
+
     fn live_bytes(&self, writer: &Writer) -> u64 {
         self.victims.iter().filter_map(|it| writer.files.get(it)).map(|it| it.live_bytes).sum()
     }
@@ -100,7 +106,8 @@ impl Collector {
     pub fn step(&mut self, store: &Store, meanwhile: Meanwhile) -> Result<bool> {
         let Some(step_bytes) = self.prepare(store)? else { return self.advance_census(store) };
         let (index, changes) = (&store.index, store.writer.lock().watch());
-        let mut found = super::records::retry(|| self.search(index, step_bytes))?;
+        let value_files = self.lap.value_files(&store.writer.lock());
+        let mut found = super::records::retry(|| self.search(index, &value_files, step_bytes))?;
         let mut moved_bytes = found.reads.bytes() as u64;
         if !found.pointers.is_empty() {
             index.records.read(&std::mem::take(&mut found.reads), |slot, value| {
@@ -239,11 +246,15 @@ impl Collector {
         Ok((self.claim)(to_move, step_bytes as u64)?.then_some(step_bytes))
     }
 
-    fn search(&mut self, index: &Index, step_bytes: usize) -> std::result::Result<Found, Miss> {
+    fn search(
+        &mut self,
+        index: &Index,
+        value_files: &FxHashSet<FileNumber>,
+        step_bytes: usize,
+    ) -> std::result::Result<Found, Miss> {
         let (rows, end) = (std::mem::take(&mut self.lap.rows), self.lap.position.clone());
         let mut found = Found { rows, end, ..Found::default() };
         let limit = Limit { rows: usize::MAX, bytes: step_bytes };
-        let victims = FxHashSet::from_iter(self.lap.victims.iter().copied());
         let (mut rewritten_bytes, mut searched_bytes) = (0, 0);
         while found.end != KEY_END
             && !found.rows.is_limited()
@@ -251,11 +262,14 @@ impl Collector {
         {
             let partition = index.partition_of(&found.end);
             let start = std::mem::replace(&mut found.end, partition.range.end.clone());
-            searched_bytes += partition.run_bytes() as usize;
             if let run_bytes @ 1.. = self.lap.run_bytes(&partition) {
                 found.partitions.push(partition.range.start.clone());
                 rewritten_bytes += run_bytes as usize;
             }
+            if value_files.is_empty() {
+                continue;
+            }
+            searched_bytes += partition.run_bytes() as usize;
             let take = |key: &[u8], pointer: Pointer| {
                 found.pointers.push(pointer);
                 let flow = found.rows.push_blank(key, pointer.bytes, limit);
@@ -264,7 +278,7 @@ impl Collector {
             partition.visit_pointers(
                 &start,
                 &index.records,
-                |file| victims.contains(&file),
+                |file| value_files.contains(&file),
                 take,
             )?;
         }
