@@ -102,7 +102,7 @@ fn cpu_between(before: &Status, after: &Status) -> impl Iterator<Item = Duration
 }
 
 /// A process's resident memory: all of it, and with only its share of pages that others map too.
-fn memory_of(pid: u32) -> Result<(ByteSize, ByteSize)> {
+pub fn memory_of(pid: u32) -> Result<(ByteSize, ByteSize)> {
     let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup"))?;
     let field = |name| {
         let text = rollup.lines().find_map(|line| line.strip_prefix(name))?;

@@ -1,9 +1,11 @@
 //! Forty terabytes do not fit on one machine, but their map does. This writes one of empty shards,
 //! dealt out so that each server follows about 4,000 separate ranges, as each of 120 would.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use futures::future::try_join_all;
 use ledgerline_cli::local::Plan;
 use ledgerline_client::{Database, Options, Transaction};
@@ -14,8 +16,10 @@ use ledgerline_protocol::{
     status::{NodeClass, Role},
 };
 use ledgerline_runtime::race;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::process::Command;
 
+use crate::crowd::memory_of;
 use crate::rig::Rig;
 
 const SHARDS: usize = 160_000;
@@ -24,6 +28,9 @@ const SHARDS: usize = 160_000;
 const SHARDS_PER_RUN: usize = 10;
 const RUNS_PER_TRANSACTION: usize = 200;
 const RECOVERIES: usize = 9;
+const READS_AT_ONCE: usize = 50;
+/// A node gives back what it has freed once it has been at rest for this long.
+const REST: Duration = Duration::from_secs(75);
 
 pub async fn run() -> Result<()> {
     // Otherwise the empty shards would soon be merged again.
@@ -33,13 +40,69 @@ pub async fn run() -> Result<()> {
     rig.settle().await;
     let small = median_pause(&mut rig).await?;
 
+    print_memory(&rig, "with two shards").await?;
+
     let began = Instant::now();
     write_map(&rig).await?;
     println!("wrote the map in {:.1?}", began.elapsed());
+    print_memory(&rig, "just written").await?;
+    let mut client = Command::new(std::env::current_exe()?);
+    client.arg("read-everywhere").arg(rig.cluster_file()).kill_on_drop(true);
+    ensure!(client.status().await?.success(), "the client failed");
+    tokio::time::sleep(REST).await;
+    print_memory(&rig, "at rest").await?;
     let large = median_pause(&mut rig).await?;
     println!(
         "the pause is {:.2} times a small cluster's (target 2)",
         large.div_duration_f64(small)
+    );
+    print_memory(&rig, "after the recoveries").await
+}
+
+async fn print_memory(rig: &Rig, when: &str) -> Result<()> {
+    let (mut distributors, mut holders, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    for node in rig.status().await.nodes {
+        let megabytes = memory_of(rig.nodes()[rig.index_of(&node)].pid)?.0.as_u64() / 1_000_000;
+        let holds_map = node.report.storage.as_ref().is_some_and(|it| it.holds_map);
+        match node.roles.contains(&Role::Distributor) {
+            true => distributors.push(format!(
+                "{megabytes} as {:?}{}",
+                node.roles,
+                if holds_map { " and a holder" } else { "" }
+            )),
+            false if holds_map => holders.push(megabytes),
+            false => others.push(megabytes),
+        }
+    }
+    let distributors = distributors.join(", ");
+    println!(
+        "resident MB, {when}: {distributors} (target 200); the map's holders {holders:?}; the others {others:?}"
+    );
+    Ok(())
+}
+
+/// Reads a key of every shard, in no order. It has a process of its own, whose heap has no freed memory to use.
+pub async fn read_everywhere(cluster_file: &Path) -> Result<()> {
+    let database = Database::open(cluster_file)?;
+    let read = async |shards: &[usize]| {
+        let gets =
+            async |tx: Transaction| try_join_all(shards.iter().map(|it| tx.get(key(*it)))).await;
+        database.run(gets).await
+    };
+    let mut shards = Vec::from_iter(0..SHARDS);
+    read(&shards[..READS_AT_ONCE]).await?;
+    shards.shuffle(&mut rand::rng());
+    let resident = || anyhow::Ok(memory_of(std::process::id())?.0.as_u64());
+    let (before, began, mut most) = (resident()?, Instant::now(), 0);
+    for some in shards.chunks(READS_AT_ONCE) {
+        read(some).await?;
+        most = resident()?.max(most);
+    }
+    let [before, more] =
+        [before, most.saturating_sub(before)].map(|it| ByteSize(it).display().si());
+    println!(
+        "a client of {before} read everywhere in {:.1?}, with at most {more} more (target 20 MB)",
+        began.elapsed()
     );
     Ok(())
 }

@@ -75,7 +75,7 @@ enum Scenario {
     Moves(Scale),
     /// Resident memory with five times as much on disk, while a server is down and after [for 5min]
     Memory(Scale),
-    /// The pause of a recovery with 160,000 shards, against that with two
+    /// With 160,000 shards: the pause of a recovery against that with two, and the memory of nodes and of a client
     LargeMap,
     /// Replicas that freeze or fall behind, and a log on a slow disk [5 nodes, 1min]
     Lag(Scale),
@@ -103,6 +103,9 @@ enum Scenario {
     /// One process of the crowd
     #[command(hide = true)]
     Visit { cluster_file: PathBuf },
+    /// The client of a large map
+    #[command(hide = true)]
+    ReadEverywhere { cluster_file: PathBuf },
     /// One process of a test bed's clients
     #[command(hide = true)]
     Client,
@@ -204,6 +207,7 @@ async fn run(scenario: Scenario) -> Result<()> {
         Crowd(it) => crowd::run(it.nodes(16), it.bytes(100), it.rate()).await,
         Sink(arguments) => sink::run(arguments).await,
         Visit { cluster_file } => crowd::visit(&cluster_file).await,
+        ReadEverywhere { cluster_file } => large_map::read_everywhere(&cluster_file).await,
         Client => clients::serve().await,
     }
 }
