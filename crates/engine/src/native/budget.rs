@@ -2,7 +2,9 @@
 
 const MIB: usize = 1 << 20;
 
-/// More would save copying, but with the journal and a lap's copies the files would pass 1.5 times the data.
+/// With the journal and a lap's copies, files then stay under 1.5 times the data. Disks are bought by that, so more is
+/// only for a node that is told so. Under overwrites at random, 0.5 writes a fifth less and 0.75 three tenths, and
+/// files reach 1.55 and 1.8 times the data. That suits a disk with more room than speed: see journal/terabyte.md.
 pub const GARBAGE_SHARE: f64 = 0.34;
 /// Partitions double in size with each so many of them.
 const PARTITIONS_FOR_A_DOUBLING: usize = 32_768;
@@ -76,5 +78,21 @@ impl Budget {
     /// The most bytes of values that are read through the kernel's cache: about the whole node's memory.
     pub fn buffered_value_bytes_max(self) -> u64 {
         (2 * self.memory_bytes / self.scale) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_terabyte_of_index_has_few_partitions() {
+        let (budget, mut partitions, mut bytes) = (Budget::new(4 << 30, 0), 0, 0);
+        // A load in key order leaves each partition as small as it was cut.
+        while bytes < 1 << 40 {
+            (partitions, bytes) = (partitions + 1, bytes + budget.partition_bytes(partitions));
+        }
+        assert!(partitions < 210_000, "{partitions}");
+        assert_eq!(Budget::new(64 << 20, 0).partition_bytes(partitions), MIB / 4);
     }
 }

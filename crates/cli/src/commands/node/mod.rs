@@ -145,6 +145,9 @@ struct Tuning {
     /// With less disk than this free, applications' commits are refused
     #[arg(long, value_name = "SIZE", value_parser = units::size)]
     disk_reserve: Option<ByteSize>,
+    /// The garbage that storage leaves on its disk, for 100 bytes of data. More takes room and spares writes [default: 34]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(10..=200))]
+    garbage_percent: Option<u8>,
 }
 
 fn resolve(text: &str) -> Result<SocketAddr> {
@@ -206,7 +209,9 @@ impl Node {
         let listener = resources::bind(listen, bind).await?;
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
+        let garbage_share = self.tuning.garbage_percent.map(|it| f64::from(it) / 100.0);
         let stores = NativeEngine::new(folder, engine_bytes, reserve)
+            .tolerating_garbage(garbage_share.unwrap_or(NativeEngine::GARBAGE_SHARE))
             .converting(ledgerline_rocks::OLD_LAYOUT)
             .purging_after(settings.purge_after)
             .into_custody();
