@@ -1,6 +1,7 @@
 //! `RecordStore`.
 
 use futures::future::try_join_all;
+use ledgerline_client::Transaction;
 use ledgerline_layers::{
     Scan,
     records::{self, AnyValue, Continuation, LastSync, Page, RecordId, Slot, SyncPosition, Total},
@@ -14,7 +15,7 @@ use crate::{
     arguments::{Parsed, Prefix, Seconds},
     construct,
     database::Database,
-    errors::Result,
+    errors::{Failure, Result},
     index::{Index, Query},
     schema::{Record, Schema},
     transaction::{Bytes, Scope},
@@ -123,9 +124,8 @@ impl RecordStore {
         reverse: bool,
         after: Option<Parsed<Continuation>>,
     ) -> Result<Object<'py>> {
-        let (scan, after) = (self.scan(query, Some(limit), reverse)?, after.map(|it| it.0));
-        let found = tx.run(async |tx| self.inner.page(tx, scan.clone(), after.as_ref()).await)?;
-        Ok(page(tx.py(), found, Ok)?)
+        let scan = self.scan(query, Some(limit), reverse)?;
+        page(&tx, after, async |tx, after| self.inner.page(tx, scan.clone(), after).await, Ok)
     }
 
     fn total<'py>(
@@ -148,9 +148,13 @@ impl RecordStore {
         reverse: bool,
         after: Option<Parsed<Continuation>>,
     ) -> Result<Object<'py>> {
-        let (scan, after) = (self.scan(query, Some(limit), reverse)?, after.map(|it| it.0));
-        let found = tx.run(async |tx| self.inner.totals(tx, scan.clone(), after.as_ref()).await)?;
-        Ok(page(tx.py(), found, |it| total(tx.py(), it))?)
+        let (scan, convert) = (self.scan(query, Some(limit), reverse)?, |it| total(tx.py(), it));
+        page(
+            &tx,
+            after,
+            async |tx, after| self.inner.totals(tx, scan.clone(), after).await,
+            convert,
+        )
     }
 
     fn usage<'py>(&self, tx: Scope<'py>) -> Result<Object<'py>> {
@@ -246,11 +250,15 @@ fn with_values<T, U>(
     items.into_iter().map(|(value, it)| Ok((to_python(py, &value)?, convert(it)?))).collect()
 }
 
-fn page<'py, T, U: IntoPyObject<'py>>(
-    py: Python<'py>,
-    Page { items, next }: Page<(AnyValue, T)>,
+/// Reads one page, and makes Python's of it.
+fn page<'py, T, U: IntoPyObject<'py>, E: Into<Failure>>(
+    tx: &Scope<'py>,
+    after: Option<Parsed<Continuation>>,
+    read: impl AsyncFn(&Transaction, Option<&Continuation>) -> Result<Page<(AnyValue, T)>, E>,
     convert: impl Fn(T) -> PyResult<U>,
-) -> PyResult<Object<'py>> {
+) -> Result<Object<'py>> {
+    let (py, after) = (tx.py(), after.map(|it| it.0));
+    let Page { items, next } = tx.run(async |tx| read(tx, after.as_ref()).await)?;
     let (items, next) = (with_values(py, items, convert)?, next.map(|it| it.to_string()));
-    construct!(py, "results", "Page", (items, next))
+    Ok(construct!(py, "results", "Page", (items, next))?)
 }
