@@ -4,9 +4,10 @@
 //! once. That leaves neighbouring rows side by side in the new file. A step reads, appends and syncs without the
 //! writer's lock, and takes it only to repoint the rows that have not changed meanwhile.
 //!
-//! A victim is freed once the lap has passed its last key. The collector's own files have a narrow span of keys, so they
-//! go all through a lap, and the others at its end. Each step counts as freeing its share, and the next waits until
-//! writes have made as much new garbage. So the disk gets an even load, and not a lap's worth at once.
+//! A victim is freed once the walk has passed all keys that it may have. Files of new values have any, so that takes a
+//! whole round. While there is room, more victims therefore join as the walk goes on, and it begins again at the first
+//! key: files are then freed all the time. Each step counts as freeing its share, and the next waits until writes have
+//! made as much new garbage. So the disk gets an even load, and not a lap's worth at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
@@ -30,7 +31,7 @@ use crate::{KEY_END, Limit, Result, Rows};
 
 /// On a disk that is nearly full, a lap begins once there is this much garbage for each live byte.
 const GARBAGE_SHARE_MAX_WHEN_SHORT: f64 = 0.05;
-/// A lap copies at most one in so many of the live bytes.
+/// A lap has at most one in so many of the live bytes left to copy.
 const LAP_DIVISOR: u64 = 48;
 /// A debt of this fraction of the live bytes is worked off at full speed.
 const LUMP_DIVISOR: u64 = 24;
@@ -51,20 +52,63 @@ pub struct Collector {
 
 #[derive(Default)]
 struct Lap {
-    /// What its victims have for each live byte.
-    garbage_share: f64,
-    /// What was live in them after the last step.
-    last_live_bytes: u64,
     /// Whether the last step was put off. The next is not, so that a lap ends without writes too.
     has_rested: bool,
     victims: BTreeSet<FileNumber>,
-    /// No row or run before this key is in a victim.
-    position: Vec<u8>,
+    terms: BTreeMap<FileNumber, Terms>,
+    position: Position,
     /// The memory of the last step. A node near its budget would give it to the kernel, and fault it in again.
     rows: Rows,
 }
 
+/// How far a lap has come.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    round: u64,
+    key: Vec<u8>,
+}
+
+/// A victim, as it was when it joined.
+struct Terms {
+    /// For each byte to move.
+    garbage_share: f64,
+    /// No row or run between here and the lap's position is in it.
+    joined: Position,
+}
+
+impl Terms {
+    fn is_passed(&self, Position { round, key }: &Position, last_key: Option<&Vec<u8>>) -> bool {
+        // The first round that looks for it from the first key on.
+        let whole_round = self.joined.round + u64::from(!self.joined.key.is_empty());
+        (*round, key) >= (self.joined.round + 1, &self.joined.key)
+            || last_key.is_some_and(|last| (*round, key) > (whole_round, last))
+    }
+}
+
 impl Lap {
+    fn add_victims(&mut self, writer: &mut Writer, free_bytes: u64) {
+        let new = writer.choose_victims(free_bytes, self);
+        writer.streams.open.retain(|_, appender| !new.contains(&appender.number));
+        for number in new {
+            let file = writer.files.get_mut(&number).expect("it has just been chosen");
+            file.measured_bytes = Some(file.bytes_to_move());
+            let garbage_share =
+                (file.bytes - file.live_bytes) as f64 / file.bytes_to_move().max(1) as f64;
+            self.terms.insert(number, Terms { garbage_share, joined: self.position.clone() });
+            self.victims.insert(number);
+        }
+    }
+
+    /// The victims' garbage, less the share of what is still to be moved. What has been moved is garbage too.
+    fn collected_bytes(&self, writer: &Writer) -> u64 {
+        let collected = |(number, terms): (_, &Terms)| {
+            let file = writer.files.get(number)?;
+            let owed = (file.bytes_to_move() as f64 * terms.garbage_share) as u64;
+            (file.bytes - file.live_bytes).checked_sub(owed)
+        };
+        self.terms.iter().filter_map(collected).sum()
+    }
+
     /// Of the runs that must be merged for `partition` to have none in a victim.
     fn run_bytes(&self, partition: &Partition) -> u64 {
         partition.runs[partition.runs_spared(&self.victims)..].iter().map(|run| run.bytes).sum()
@@ -74,10 +118,6 @@ impl Lap {
     fn value_files(&self, writer: &Writer) -> FxHashSet<FileNumber> {
         let has_runs = |number| writer.files.get(number).is_some_and(|it| it.has_runs);
         self.victims.iter().filter(|it| !has_runs(*it)).copied().collect()
-    }
-
-    fn live_bytes(&self, writer: &Writer) -> u64 {
-        self.victims.iter().filter_map(|it| writer.files.get(it)).map(|it| it.live_bytes).sum()
     }
 
     fn bytes_to_move(&self, writer: &Writer) -> u64 {
@@ -149,36 +189,33 @@ impl Collector {
                 file.measured_bytes = file.measured_bytes.map(|it| it.saturating_sub(moved_bytes));
             }
         }
-        // What has been moved is garbage too now, and goes with the victims.
-        let live_bytes = self.lap.live_bytes(&writer);
-        let died_bytes =
-            std::mem::replace(&mut self.lap.last_live_bytes, live_bytes).saturating_sub(live_bytes);
-        writer.collected_bytes += died_bytes + (moved_bytes as f64 * self.lap.garbage_share) as u64;
         writer.earned_bytes = writer.earned_bytes.saturating_sub(moved_bytes);
         found.rows.clear();
-        (self.lap.position, self.lap.rows) = (found.end, found.rows);
+        (self.lap.position.key, self.lap.rows) = (found.end, found.rows);
+        if self.lap.position.key == KEY_END {
+            self.lap.position = Position { round: self.lap.position.round + 1, key: Vec::new() };
+            writer.written.laps += 1;
+        }
         self.free_passed_victims(&mut writer);
+        writer.collected_bytes = self.lap.collected_bytes(&writer);
         Ok(true)
     }
 
     fn free_passed_victims(&mut self, writer: &mut Writer) {
-        let Lap { victims, position, last_live_bytes, .. } = &mut self.lap;
-        let has_ended = *position == KEY_END;
+        let Lap { victims, terms, position, .. } = &mut self.lap;
         let is_passed =
-            |it: &_| has_ended || self.last_keys.get(it).is_some_and(|it| it < position);
-        for number in victims.extract_if(.., is_passed) {
+            |number: &_, it: &mut Terms| it.is_passed(position, self.last_keys.get(number));
+        for (number, _) in terms.extract_if(.., is_passed) {
+            victims.remove(&number);
             let Some(file) = writer.files.remove(&number) else { continue };
             assert!(!file.has_runs || file.live_bytes == 0, "the lap has missed a run");
             writer.dead_files.insert(number, file.bytes);
-            // Its garbage is gone, and so is no longer owed.
-            *last_live_bytes -= file.live_bytes;
-            writer.collected_bytes =
-                writer.collected_bytes.saturating_sub(file.bytes - file.live_bytes);
         }
-        if has_ended || victims.is_empty() {
-            (writer.collected_bytes, self.lap) = (0, Lap::default());
-            writer.written.laps += 1;
+        if position.key.is_empty() || victims.is_empty() {
             self.last_keys.retain(|number, _| writer.files.contains_key(number));
+        }
+        if victims.is_empty() {
+            self.lap = Lap::default();
         }
     }
 
@@ -198,7 +235,14 @@ impl Collector {
     fn prepare(&mut self, store: &Store) -> Result<Option<usize>> {
         let may_collect = store.may_collect();
         if may_collect && let Some(step_bytes) = self.step_within_room(store)? {
-            let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
+            let (free_bytes, mut writer) = (store.folder.free_bytes()?, store.writer.lock());
+            // A lap must end for a purge to get its victims, and a full disk has only the room that was claimed.
+            if writer.purge.is_none()
+                && !writer.is_short_of_room(free_bytes)
+                && self.lap.bytes_to_move(&writer) < writer.live_bytes() / LAP_DIVISOR / 4 * 3
+            {
+                self.lap.add_victims(&mut writer, free_bytes);
+            }
             // Merges and clears bring garbage in lumps, which are worked off over several writes.
             let tolerated =
                 if writer.earned_bytes == 0 { writer.live_bytes() / LUMP_DIVISOR } else { 0 };
@@ -216,15 +260,7 @@ impl Collector {
         if may_collect {
             let (free_bytes, mut writer) = (store.folder.free_bytes()?, store.writer.lock());
             writer.collected_bytes = 0;
-            let victims = writer.choose_victims(free_bytes);
-            writer.streams.open.retain(|_, appender| !victims.contains(&appender.number));
-            let bytes = victims.iter().map(|number| writer.files[number].bytes).sum::<u64>();
-            for (_, file) in writer.files.iter_mut().filter(|it| victims.contains(it.0)) {
-                file.measured_bytes = Some(file.bytes_to_move());
-            }
-            self.lap.victims = victims;
-            self.lap.last_live_bytes = self.lap.live_bytes(&writer);
-            self.lap.garbage_share = bytes as f64 / self.lap.last_live_bytes.max(1) as f64 - 1.0;
+            self.lap.add_victims(&mut writer, free_bytes);
         }
         self.step_within_room(store)
     }
@@ -252,7 +288,7 @@ impl Collector {
         value_files: &FxHashSet<FileNumber>,
         step_bytes: usize,
     ) -> std::result::Result<Found, Miss> {
-        let (rows, end) = (std::mem::take(&mut self.lap.rows), self.lap.position.clone());
+        let (rows, end) = (std::mem::take(&mut self.lap.rows), self.lap.position.key.clone());
         let mut found = Found { rows, end, ..Found::default() };
         let limit = Limit { rows: usize::MAX, bytes: step_bytes };
         let (mut rewritten_bytes, mut searched_bytes) = (0, 0);
@@ -333,7 +369,7 @@ impl Writer {
         if self.is_short_of_room(free_bytes) { small.clamp(1, usual) } else { usual }
     }
 
-    fn choose_victims(&self, free_bytes: u64) -> BTreeSet<FileNumber> {
+    fn choose_victims(&self, free_bytes: u64, lap: &Lap) -> BTreeSet<FileNumber> {
         let debt_bytes = match self.is_short_of_room(free_bytes) {
             true => self.garbage_beyond(
                 GARBAGE_SHARE_MAX_WHEN_SHORT,
@@ -350,6 +386,7 @@ impl Writer {
         };
         let mut files = Vec::from_iter(self.files.iter().filter(|&(&number, file)| {
             debt_bytes > 0
+                && !lap.victims.contains(&number)
                 && !self.streams.is_lent(number)
                 && (file.live_bytes > 0 || self.streams.is_growing(number))
                 && file.bytes - file.bytes_to_move()
@@ -364,10 +401,11 @@ impl Writer {
             )
         });
         let (lap_bytes, mut moved_bytes, mut victims) =
-            (self.live_bytes() / LAP_DIVISOR, 0, BTreeSet::new());
+            (self.live_bytes() / LAP_DIVISOR, lap.bytes_to_move(self), BTreeSet::new());
         for (number, file) in files {
             // Other stores may share the disk, and only the first victim may use its reserve.
-            let room = match victims.is_empty() {
+            let is_first = victims.is_empty() && lap.victims.is_empty();
+            let room = match is_first {
                 true => free_bytes / 4 * 3,
                 false => {
                     lap_bytes.min(free_bytes.saturating_sub(self.budget.disk_reserve_bytes) / 4)
@@ -376,7 +414,7 @@ impl Writer {
             if moved_bytes + file.bytes_to_move() <= room {
                 moved_bytes += file.bytes_to_move();
                 victims.insert(*number);
-            } else if !victims.is_empty() {
+            } else if !is_first {
                 break;
             }
         }
@@ -465,10 +503,10 @@ mod tests {
                 drop(writer);
                 freed += bytes;
                 freed_early +=
-                    if store.collector.lock().lap.position.is_empty() { 0 } else { bytes };
+                    if store.collector.lock().lap.position.key.is_empty() { 0 } else { bytes };
             }
         }
-        assert!(freed_early > freed / 10, "{freed_early} of {freed}");
+        assert!(freed_early > freed / 3 * 2, "{freed_early} of {freed}");
         store.make_durable().unwrap();
         drop(store);
         let limit = Limit { rows: usize::MAX, bytes: usize::MAX };
