@@ -14,6 +14,8 @@ const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/layouts");
 const SAMPLES: [&str; 4] = ["3", "3-with-parity", "4", "5"];
 /// So little that a sample has many partitions, some with several runs.
 const MEMORY_BYTES: usize = 64 << 10;
+/// From layout 5 on, samples are written with enough for runs that have signposts.
+const WRITING_MEMORY_BYTES: usize = 1 << 20;
 const ROUNDS: u8 = 42;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -46,7 +48,7 @@ fn tar(action: &str, name: &str, folder: &Path) {
 
 fn write_sample(name: &str) {
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Model::new());
-    let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, 0);
+    let engine = NativeEngine::new(folder.path(), WRITING_MEMORY_BYTES, 0);
     block_on(engine.open()).unwrap();
     (0..ROUNDS)
         .for_each(|it| block_on(engine.write(batch(it, &mut model), metadata(name, it))).unwrap());
