@@ -3,8 +3,8 @@
 const MIB: usize = 1 << 20;
 
 /// With the journal and a lap's copies, files then stay under 1.5 times the data. Disks are bought by that, so more is
-/// only for a node that is told so. Under overwrites at random, 0.5 writes a fifth less and 0.75 three tenths, and
-/// files reach 1.55 and 1.8 times the data. That suits a disk with more room than speed: see journal/terabyte.md.
+/// only for a node that is told so. Under overwrites at random, 0.5 writes a seventh less and 0.75 a quarter, and
+/// files reach 1.6 and 1.8 times the data. That suits a disk with more room than speed: see journal/terabyte.md.
 pub const GARBAGE_SHARE: f64 = 0.34;
 /// Partitions double in size with each so many of them.
 const PARTITIONS_FOR_A_DOUBLING: usize = 32_768;

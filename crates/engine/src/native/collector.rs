@@ -256,10 +256,12 @@ impl Collector {
         }
         // A lap is given up if its victims have died by themselves, or others have taken its room.
         (self.claim)(0, 0)?;
-        self.lap = Lap::default();
+        let ended = std::mem::take(&mut self.lap);
         if may_collect {
             let (free_bytes, mut writer) = (store.folder.free_bytes()?, store.writer.lock());
             writer.collected_bytes = 0;
+            writer.written.laps +=
+                u64::from(!ended.victims.is_empty() && ended.bytes_to_move(&writer) == 0);
             self.lap.add_victims(&mut writer, free_bytes);
         }
         self.step_within_room(store)

@@ -35,7 +35,7 @@ pub struct Written {
     pub deltas: u64,
     pub journal: u64,
     pub checkpoints: u64,
-    /// Not bytes: how often the collector has been through all keys.
+    /// Not bytes: how often the collector has been through all keys, or has had nothing left to move.
     pub laps: u64,
 }
 
