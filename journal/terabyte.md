@@ -1,8 +1,8 @@
 # The index of a terabyte
 
-**As it stands:** a resident partition flushes only its changes, and a record of the journal has only what has changed in the manifest.
-With a terabyte's proportions the index writes 1.7 to 2.3 kB for each save and copy, whatever the memory. With the index in memory, a save costs about 1.4 times the CPU that it does at 32 GB. **With the index paged out it costs over twice as much.**
-No real terabyte has been run.
+**As it stands:** a resident partition flushes only its changes, a record of the journal has only what has changed in the manifest, directories have signposts, and the collector's victims join its lap as it goes round.
+With a terabyte's proportions the index writes 1.6 to 2.3 kB for each save and copy, whatever the memory. With the index in memory, a save costs 1.35 times the CPU that it does at 32 GB. **With the index paged out it costs 1.7 to 1.85 times as much, for a target of 1.5.**
+[A real store of 57 GB](#a-real-store) has been run, and no terabyte. The default for garbage stays a third.
 
 ## The problem
 
@@ -96,16 +96,74 @@ In the unit test a record takes its two sectors with 10 ranges and with 4,000. T
 
 A resident index counts a victim down to nothing, and it goes at once. A paged-out one cannot, so all waited for the lap's end. But the collector writes in key order, so each of its files has a narrow span of keys.
 It now remembers each one's last, and frees it on passing that. In the unit test a quarter of all freed bytes go before the end.
-The keys are not stored, so files from before a restart still wait, as do those of new values, which span all keys.
+The keys are not stored, and files of new values span all keys, so those need a whole round.
+
+**Victims now join as the lap goes round,** and each goes when the walk is back where it joined. We had put that off, counting only the 1% of the disk that it spares. But with the same bytes left to copy, victims are on average half done, so a round moves up to twice as much.
+Two models of a terabyte ran side by side on a busy machine, with 2 GB each, from 80 to 120 s:
+
+| | rounds | the collector's µs | moved values, bytes | files over data | freed before a round's end, in the unit test |
+|---|---|---|---|---|---|
+| victims chosen at a lap's start | 18 | 13.4 | 1,942 | 1.38 | a quarter |
+| victims join | 10 | 11.0 | 1,747 | 1.37 | 85% |
+
+None joins on a disk that is short, whose room is claimed at a lap's start, or during a purge. **The runs below are older than this change.**
+
+**A lap whose victims have only runs reads no index.** In a model of the store below, nearly all laps were such, and their walks took up to 20 µs of a save's 60. We did not time the change by itself.
+
+## Signposts
+
+A read walked half of an oldest run's 700 fences, and a scan first copied all of each directory out of the cache. Now a directory begins with one key for each 448 bytes of fences, and the cache shares its pages. That is layout 5. Older directories are walked as before, until a merge replaces them.
+Old and new ran side by side, with 6 GB each on ext4 over memory. Both builds have the benchmark's new way to read values, through io_uring as a node does: it had used threads, which overstated a cold read.
+
+| µs for a save | first run, before | after | second run, before | after |
+|---|---|---|---|---|
+| 1 TB with 6 GiB | 126.0, 126.6 | 116.5, 117.5 | 120.1, 117.0 | 110.9, 108.7 |
+| of which the event loop | 82.4, 79.4 | 73.0, 70.3 | 75.4, 70.6 | 66.2, 62.6 |
+| 32 GB with 6 GiB | 67.6, 68.0 | 67.1, 68.3 | | 58.4, 59.5 |
+
+The paged-out stores had reached 360 and 480 s of the job, and their collectors were still speeding up. A signpost for every 24 fences came first. But a newer run's fences have filters, and 24 of those are 3 kB.
+
+## A real store
+
+The command is in [the guide](../docs/capacity.md#a-real-store). We had guessed that notes of 200 bytes make two fifths of a store index. It takes 70. The first kill came during the load, and the second after seven intervals at full speed, which rose from 9,600 to 17,400 saves a second. These followed it:
+
+| from, s | 0 | 45 | 90 | 135 | 180 | 225 | 270 | 315 | 360 | 405 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| saves a second, of 12,000 | 4,087 | 8,941 | all | all | all | all | all | all | all | all |
+| cold reads for a save | 1.23 | 0.40 | 0.12 | 0.10 | 0.09 | 0.08 | 0.07 | 0.07 | 0.07 | 0.06 |
+| µs | 248 | 162 | 82 | 76 | 97 | 103 | 76 | 85 | 84 | 95 |
+| of which the collector | 24 | 29 | 3 | 0 | 15 | 17 | 0 | 0 | 0 | 12 |
+| files over data, at most | 0.92 | 0.92 | 0.90 | 0.92 | 0.93 | 0.93 | 0.90 | 0.92 | 0.93 | 0.94 |
+
+The benchmark's count of laps stayed at 0, since it missed those that end because nothing is left to move. It now counts them. So the lap from 180 to 270 s is read from the last two rows. It moved only runs: **no lap that moves values has been seen at this size.**
+
+## Garbage against disk space
+
+The target is 21 kB for a save, with the logs. They write 13.1, and new values on three servers 7.5. So no amount of garbage reaches it.
+
+| garbage for each live byte | 0.34 | 0.5 | 0.75 |
+|---|---|---|---|
+| kB on three servers, in the model of 32 GB | 19.4 | 16.8 | 14.7 |
+| files over data | 1.38 | 1.58 | 1.83 |
+| µs on each | 59 | 55 | 52 |
+| kB in the model of a terabyte, paged out | 21.6 | 17.6 | |
+| files over data | 1.32 | 1.49 | |
+
+A half would spare 2.6 to 4 kB, and take 170 to 200 GB more for each terabyte. At the peak that is 5 to 8 MB/s on a server. But disks have been bought by the promise of 1.6 times, which a half leaves no slack for. So it is `--garbage-percent`, and the default stays.
+Following the disk's free room would need no option, but that room is what logs use while a machine is down, and what balancing goes by.
+
+## Bounds
+
+- **Partitions** double in size with each 32,768 of them, up to eight times. Quillbox's terabyte is about as before. One that is all index has at most 205,000 and not a million, and so a checkpoint of under 30 MB. That is counted, and no store has had so many.
+- **A checkpoint** of the real store had 1.05 MB, and checkpoints took 12 to 81 bytes of a save.
+- **Opening** replays 256 MiB at most. It took 1.8 s with 2.7 GB, and 2.4 to 2.6 with 57.
+- **Descriptors** were bounded already: stores keep a quarter of the limit open, and open other files for each read. Files cannot simply grow with the store, since a full disk must have room to collect one.
 
 ## What is left
 
-- **Paged-out reads.** A save makes nearly six reads. Each searches about four directories, the oldest of which is a list of 700 fences, and copies a leaf from the kernel. That is 35 of the event loop's 55 µs, with no part over 7.
-  Directories of two levels would spare about 10 µs, and need a new layout. We see no way from there to 1.5 times.
-- **A write still compares, copies and checksums the whole manifest,** at about 6 ns a range on the event loop. To end that, the engine would have to take patches, and the manifest a checksum for each part.
-- **The map's three holders** take 360 to 420 MB once 160,000 shards have been written in half a minute.
-- **A lap frees files of new values only at its end,** which at a terabyte is 21 GB of copies and 25 minutes away. Victims that join a lap as it goes round would free space evenly, and spare 1% of the disk. The first would still wait for a whole walk, so we did not build it.
-  On a nearly full disk a lap has few victims, and still walks 50 GB of index. Only keys in the value files would cure that.
-- **A checkpoint** has about 5 MB for 35,000 partitions, and is written twice. At about 18 for a million saves that is 180 bytes each.
-- **Opening** replays 256 MiB, as before. Loading a partition afterwards now merges up to six runs, where it read one.
-- **Descriptors** were bounded already: stores keep a quarter of the limit open, and open other files for each read.
+- **Paged-out reads.** Of the event loop's time, a quarter is for values from the disk, of which there are over twice as many as at 32 GB, and a sixth for leaves from the kernel. Merges take 12 to 14 µs for 3. We see no way from there to 1.5 times.
+- **A write still compares, copies and checksums the whole manifest,** at about 6 ns a range on the event loop, and clones it when it syncs. To end that, the engine would have to take patches, and the manifest a checksum for each part.
+- **The distributor's node** is under 200 MB only at rest. With 160,000 shards it has about 135 MB more than its like, which is 850 bytes a shard: an entry, its owners, and its key in five trees. A node that works has 120 to 195 MB with no map at all.
+- **The map's three holders** take 400 to 430 MB once 160,000 shards have been written in half a minute.
+- **On a nearly full disk** a lap has few victims, and still walks 50 GB of index. Only keys in the value files would cure that.
+- **After a start with nothing cached,** the index comes back a leaf at a time. Reading it ahead would take seconds.
