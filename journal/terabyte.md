@@ -42,6 +42,9 @@ These are single steady runs on ext4 over memory, on a busy machine:
 **Other shapes are not settled.** In those runs `shapes` overwrote rows 6 to 25% more slowly, by the medians, but reads whose code has not changed were up to a third slower too.
 Run side by side, 9 to 12 times, rows in memory were level, and overwrites of keys with long prefixes 4 to 10% slower. Their profile has no new work: every function had about as much more, the benchmark's own too.
 
+Later we ran this build and eca5f8b1 at the same time on one core, eight times, which a busy machine disturbs alike. In small rows, few rows and long prefixes, 20 of 24 phases took 0.90 to 1.05 times the CPU.
+**Whole scans of a resident index took 1.14 to 1.26 times,** which is 5 to 25 ns a row. Their source has not changed, but the compiler inlines it differently. The other shapes ran on separate cores, and were level within a noise of a fifth.
+
 ## Each change by itself
 
 Single runs on a busy machine, each with the changes above it. Bytes repeat within about a tenth, as whole merges fall, and so does CPU.
