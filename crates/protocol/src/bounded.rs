@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Key;
 
-/// The most keys that one commit may list. A client reads and writes any others in the ordinary way.
+/// The most keys that one commit may list. A client reads and writes any others in the ordinary way, and then a write with no
+/// conflict range counts against all of the commit's reads.
 pub const KEYS_MAX: usize = 1000;
 
 /// All that one transaction adds to one key. The key need not be among its conflict ranges.

@@ -29,6 +29,7 @@ pub struct Check {
     pub writes: ConflictRanges,
     pub unlisted: ConflictRanges,
     pub added: ConflictRanges,
+    pub reads_meet_unlisted: bool,
     /// For the sequencer, and so in no share.
     pub bounded_adds: Vec<BoundedAdd<KeyDigest>>,
     /// It counts as writing every key that begins with one of these and then its versionstamp.
@@ -51,6 +52,7 @@ struct Header {
     /// Of its five parts of [`Share::ranges`].
     lengths: [usize; 5],
     stamped_bytes: usize,
+    reads_meet_unlisted: bool,
 }
 
 pub fn encode(checks: &[Check]) -> Bytes {
@@ -85,6 +87,7 @@ pub fn encode(checks: &[Check]) -> Bytes {
             sender: check.holds_turn.then_some(check.sender),
             lengths: [unlisted, added, reads, prefix.len(), ranges.len() - suffixes_begin],
             stamped_bytes: ranges.len() - stamped_begin,
+            reads_meet_unlisted: check.reads_meet_unlisted,
         });
     }
     codec::encode(&Share { headers, ranges: ranges.0.into() }).into()
@@ -95,28 +98,30 @@ pub fn decode(share: &[u8]) -> Result<Vec<(u16, Footprint)>, DecodeError> {
     use DecodeError::Malformed;
     let Share { headers, ranges: mut rest } = codec::decode(share)?;
     let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
-    let footprint = |Header { place, read_version, sender, lengths, stamped_bytes }| {
-        let [unlisted, added, reads, prefix, suffixes] = lengths;
-        let (unlisted, added) = (cut(unlisted)?.try_into()?, cut(added)?.try_into()?);
-        let reads = cut(reads)?.try_into()?;
-        let (prefix, suffixes) = (cut(prefix)?, ConflictRanges::try_from(cut(suffixes)?)?);
-        if !ends_with_rooms(&suffixes, stamped_bytes) {
-            return Err(Malformed);
-        }
-        let (holds_turn, writes) = (sender.is_some(), PrefixedRanges::new(prefix, suffixes));
-        let writes = writes.ok_or(Malformed)?;
-        let footprint = Footprint {
-            read_version,
-            holds_turn,
-            sender,
-            reads,
-            writes,
-            stamped_bytes,
-            unlisted,
-            added,
+    let footprint =
+        |Header { place, read_version, sender, lengths, stamped_bytes, reads_meet_unlisted }| {
+            let [unlisted, added, reads, prefix, suffixes] = lengths;
+            let (unlisted, added) = (cut(unlisted)?.try_into()?, cut(added)?.try_into()?);
+            let reads = cut(reads)?.try_into()?;
+            let (prefix, suffixes) = (cut(prefix)?, ConflictRanges::try_from(cut(suffixes)?)?);
+            if !ends_with_rooms(&suffixes, stamped_bytes) {
+                return Err(Malformed);
+            }
+            let (holds_turn, writes) = (sender.is_some(), PrefixedRanges::new(prefix, suffixes));
+            let writes = writes.ok_or(Malformed)?;
+            let footprint = Footprint {
+                read_version,
+                holds_turn,
+                sender,
+                reads,
+                writes,
+                stamped_bytes,
+                unlisted,
+                added,
+                reads_meet_unlisted,
+            };
+            Ok((place, footprint))
         };
-        Ok((place, footprint))
-    };
     headers.into_iter().map(footprint).collect()
 }
 

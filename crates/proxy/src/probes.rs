@@ -22,8 +22,9 @@ use super::{Proxy, read_version::Reader, shares::Partitions};
 const HELD_MAX: Duration = Duration::from_millis(10);
 /// A round's probes beyond this get no proof. Nor do those for a resolver that has this much unread.
 const ROUND_BYTES_MAX: usize = 128 << 10;
-/// Beyond this, one span stands for all of a transaction's unlisted writes.
-const UNLISTED_BYTES_MAX: usize = 1 << 10;
+/// Beyond this, one span stands for all of a transaction's unlisted writes. That keeps a bulk load cheap for the resolvers,
+/// but aborts the bounded adds to every key in it.
+const UNLISTED_BYTES_MAX: usize = 16 << 10;
 const SPAN_BOUND_BYTES_MAX: usize = 128;
 /// So many mutations are looked for among conflict ranges that have been sorted, which takes a few milliseconds.
 const SEARCHES_MAX: usize = 16 << 10;

@@ -29,9 +29,10 @@ pub fn split(routing: &Routing, checks: &[Check]) -> Vec<Vec<Check>> {
     let past = routing.past.iter().flat_map(|map| {
         let older = checks.iter().filter(|it| it.read_version.is_some_and(|read| read < map.until));
         Partitions::of(&map.partitions).partition(older.map(|check| {
-            let Check { place, read_version, ref reads, ref added, .. } = *check;
+            let Check { place, read_version, ref reads, ref added, reads_meet_unlisted, .. } =
+                *check;
             let (reads, added) = (reads.clone(), added.clone());
-            Check { place, read_version, reads, added, ..Check::default() }
+            Check { place, read_version, reads, added, reads_meet_unlisted, ..Check::default() }
         }))
     });
     past.chain(Partitions::of(&routing.present).partition(checks.iter().cloned())).collect()

@@ -292,6 +292,7 @@ impl Transaction {
             writes: self.writes.clone(),
             unlisted: self.summary.unlisted.clone(),
             added: self.summary.added.clone(),
+            reads_meet_unlisted: self.summary.bounded_adds.len() == bounded::KEYS_MAX,
             bounded_adds: self.summary.bounded_adds.clone(),
             stamped_prefixes: self.summary.stamped_prefixes.clone(),
         }

@@ -36,6 +36,8 @@ pub struct Candidates {
     /// The writes that only those meet, and the entries that have some and are not in that index yet.
     unlisted: RangeIndex,
     waiting_unlisted: FxHashSet<usize>,
+    /// How many entries' reads meet those writes too.
+    readers_of_unlisted: usize,
     /// The reads that are not in their index yet. A lone proxy's are mostly settled before anybody looks for them.
     waiting_reads: FxHashMap<usize, RangeSet>,
     /// The entries that write fence keys.
@@ -113,11 +115,16 @@ impl Candidates {
         };
         let mut writers = self.writes.search(&reads, &mut is_no_crowd, cost, cost_max);
         writers.extend(self.added.search(&reads, &mut is_no_crowd, cost, cost_max));
-        writers.values_mut().for_each(|[nth, _]| *nth += added);
-        if let Some(keys) = &keys {
+        if keys.is_some() || own.footprint.reads_meet_unlisted {
             for entry in self.waiting_unlisted.drain() {
                 self.unlisted.insert(entry, self.entries[entry].unlisted());
             }
+        }
+        if own.footprint.reads_meet_unlisted {
+            writers.extend(self.unlisted.search(&reads, &mut is_no_crowd, cost, cost_max));
+        }
+        writers.values_mut().for_each(|[nth, _]| *nth += added);
+        if let Some(keys) = &keys {
             writers.extend(self.writes.search(keys, &mut is_no_crowd, cost, cost_max));
             writers.extend(self.unlisted.search(keys, is_no_crowd, cost, cost_max));
         }
@@ -149,6 +156,10 @@ impl Candidates {
         if let Some(keys) = &keys {
             readers.extend(self.reads.search(keys, up_to(readers_max), cost, cost_max));
         }
+        if self.readers_of_unlisted > 0 {
+            let met = self.reads.search(&own.unlisted(), |_| true, cost, cost_max).into_iter();
+            readers.extend(met.filter(|&(it, _)| self.entries[it].footprint.reads_meet_unlisted));
+        }
         readers.iter_mut().for_each(|(&entry, [_, nth])| *nth += self.entries[entry].added);
         if !self.added.is_empty() {
             for changed in [&writes, &own.unlisted()] {
@@ -169,6 +180,7 @@ impl Candidates {
         *cost += RACE_COST * races.len();
 
         let has_unlisted = !own.footprint.unlisted.is_empty();
+        self.readers_of_unlisted += usize::from(own.footprint.reads_meet_unlisted);
         let entry = self.entries.insert(own);
         self.waiting_unlisted.extend(has_unlisted.then_some(entry));
         self.fences.extend(writes.is_fence().then_some(entry));
@@ -252,6 +264,7 @@ impl Candidates {
         {
             self.unlisted.remove(entry);
         }
+        self.readers_of_unlisted -= usize::from(self.entries[entry].footprint.reads_meet_unlisted);
         self.fences.remove(&entry);
         self.entries.remove(entry)
     }

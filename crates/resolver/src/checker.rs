@@ -210,8 +210,14 @@ impl Checker {
             }
         }
         let are_many = reads.packed().len() >= self.lists.bytes_min / ORDERED_READS_DIVISOR;
-        let mut check = |reads: &[ConflictRange]| match self.conflict(reads, seen, cost, cost_max) {
-            Some(read) => Some(Verdict::Conflict(read.to_key_range())),
+        let mut conflict = |reads: &[ConflictRange], cost: &mut usize| {
+            let read = self.conflict(reads, seen, cost, cost_max);
+            let unlisted = || self.unlisted.conflict(reads, seen, cost, cost_max);
+            let read = read.or_else(|| transaction.reads_meet_unlisted.then(unlisted)?);
+            read.map(ConflictRange::to_key_range)
+        };
+        let mut check = |reads: &[ConflictRange]| match conflict(reads, cost) {
+            Some(read) => Some(Verdict::Conflict(read)),
             None if *cost > cost_max => {
                 probe("resolver: gave up on a costly check");
                 Some(Verdict::TooOld)

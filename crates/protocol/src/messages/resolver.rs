@@ -120,6 +120,8 @@ pub struct Footprint {
     pub unlisted: ConflictRanges,
     /// The keys of its [bounded adds](crate::bounded). They count as read and written, except against another's.
     pub added: ConflictRanges,
+    /// It may have further bounded adds, whose keys are among its reads. So those conflict with unlisted writes too.
+    pub reads_meet_unlisted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
