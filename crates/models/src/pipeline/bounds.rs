@@ -127,11 +127,12 @@ fn take_and_write() -> Pipeline {
     case([&[take(blind(1), HIGH)], &[attempt(2, &[], &[Key(&[HIGH])])]])
 }
 
+fn beside_unlisted_write(check: Check) -> Pipeline {
+    case([&[check], &[Check { unlisted: [Key(&[HIGH])].into_iter().collect(), ..blind(2) }]])
+}
+
 fn take_and_unlisted_write() -> Pipeline {
-    case([
-        &[take(blind(1), HIGH)],
-        &[Check { unlisted: [Key(&[HIGH])].into_iter().collect(), ..blind(2) }],
-    ])
+    beside_unlisted_write(take(blind(1), HIGH))
 }
 
 fn take_and_read() -> Pipeline {
@@ -166,6 +167,17 @@ fn an_add_is_serialized_with_every_other_use_of_its_key() {
     }
     take_and_write().with(&[Switch, DropPastMap]).assert_safe();
     Pipeline { has_probes: true, ..case([&[take(blind(1), HIGH)]]) }.with(&[Switch]).assert_safe();
+}
+
+#[test]
+fn an_add_beyond_the_listed_keys_meets_an_unlisted_write() {
+    let check = Check { reads_meet_unlisted: true, ..attempt(1, &[Key(&[HIGH])], &[]) };
+    let case = || beside_unlisted_write(take(check.clone(), HIGH));
+    case().assert_safe_at((1, 1), &[(1, 3), (2, 2)]);
+    case().with(&[Switch]).assert_safe();
+    for flaw in [IgnoresReadersRaces, IgnoresWritersRaces] {
+        case().assert_needs(flaw, BOUNDS);
+    }
 }
 
 #[test]

@@ -249,12 +249,8 @@ impl State {
         let mut check = model.payloads[payload][usize::from(place)].clone();
         check.read_version = check.read_version.map(|_| self.read_versions[&payload]);
         let bounded_adds = self.adds.get(&(payload, place)).cloned().unwrap_or_default();
-        Check {
-            place,
-            added: bounded_adds.iter().map(bounds::key_of).collect(),
-            bounded_adds,
-            ..check
-        }
+        let listed = bounded_adds.iter().filter(|_| !check.reads_meet_unlisted);
+        Check { place, added: listed.map(bounds::key_of).collect(), bounded_adds, ..check }
     }
 
     /// Some of a payload's transactions, and their shares.

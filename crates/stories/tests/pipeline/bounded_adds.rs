@@ -141,3 +141,32 @@ fn bounds_hold_on_more_keys_than_a_commit_may_list() {
         assert_eq!((all(last + 1).await, all(last).await), (Err(Error::BoundPassed), Ok(())));
     });
 }
+
+#[test]
+fn a_write_with_no_conflict_range_takes_no_key_of_very_many_past_its_bound() {
+    stage(Scenario::calm(5), async |cluster, _| {
+        let database = application(cluster);
+        let many = database.begin();
+        many.read_version().await.unwrap();
+        (0..KEYS_MAX).for_each(|key| many.add_within(key.to_be_bytes(), 1, 0..=1));
+        many.add_within(KEY, 1, 0..=1);
+        commit(&database, |tx| tx.without_write_conflicts().add(KEY, 1)).await.unwrap();
+        assert!(matches!(many.commit().await, Err(Error::Conflict(_))));
+    });
+}
+
+#[test]
+fn writes_with_no_conflict_range_leave_the_keys_between_them_alone() {
+    stage(Scenario::calm(5), async |cluster, _| {
+        let database = application(cluster);
+        let add = database.begin();
+        add.read_version().await.unwrap();
+        add.add_within(KEY, 1, 0..=1);
+        let keys = (0..200).flat_map(|number| ["a", "z"].map(|it| format!("{it}/{number:020}")));
+        let write = |tx: &Transaction| {
+            keys.clone().for_each(|key| tx.without_write_conflicts().set(key, ""))
+        };
+        commit(&database, write).await.unwrap();
+        add.commit().await.unwrap();
+    });
+}
