@@ -2,6 +2,7 @@
 
 **As it stands:** each proxy keeps a window of transactions in flight, as many as end in the latency that is wanted, and limits the rate only for the controller's backlog. Two gates, for ordinary work and for spare capacity, share that among clients.
 The queue of an overload stands in the client, where transactions that have used too much of their timeout go last. [The guide](../docs/pacing.md) has the targets.
+**An overload gets 79 to 92% of the top rate, where the aim is 90%.**
 
 ## The problem
 
@@ -27,11 +28,38 @@ So capacity lay idle while the rate swung, and what was let in died. A refused t
 | A window of transactions, not of cost | It needs no price for a read-only transaction, and a large commit does not fill it. Cost still decides whose turn it is |
 | Late transactions go last in the client, in place of being refused | They make no retry and no message. Those that timed out in their commits at 3 times and 1 s fell from 17,000 to 266, on real processes |
 | A client keeps fewer requests in flight while some are refused, and reads nothing early while it is limited | Not measured by itself |
-| Telling clients to keep rounds small only while a gate has debts | The gate is open for moments, and rounds of 128 then overran a window of 60: 33% of the top rate with prompt retries, and 112% once the advice lasted a second |
-| A usual latency that rises whenever nothing is reported as saturated | Batch work raised it until others' p99 was 211 ms, from 3. It now stays while batch work is held and gets more than a trickle: 10 ms, at 89% of the top rate |
+| Telling clients to keep rounds small only while a gate has debts | The gate is open for moments, and rounds of 128 then overran a window of 60: 26% of the top rate with prompt retries, and 121% once the advice lasted a second |
+| A usual latency that rises whenever nothing is reported as saturated | Batch work raised it until others' p99 was 211 ms, from 3. It now stays while batch work is held and gets more than a trickle: 9 ms, at about 80% of the top rate |
 | Shrinking the window at once for a long reading | On a busy host each hiccup halved it. It now takes four times the latency that is wanted |
 | A shorter queue: 10 or 20 ms, for 40 | No gain. We had guessed that clients took the proxy for cut off and went through relays, but none did |
-| Giving out room at 1.5, 1.25 or 1.1 times the rate, in place of at once | The window's transactions had moved through the roles as one convoy. At 10 times and 250 ms, the median of 1,250 a second became 1,640, 1,930 and 1,670. We kept 1.25 |
+| Giving out room at 1.5, 1.25 or 1.1 times the rate, in place of at once | The window's transactions had moved through the roles as one convoy. At 10 times and 250 ms, the median of 1,250 a second became 1,640, 1,930 and 1,670. Clients also kept at least four requests in flight then, for two. We kept 1.25, and only while a queue stands, which gives 1,750: otherwise one short wait slowed a sudden load that the cluster could bear |
+
+### The window on real processes
+
+At 978ecb93, five nodes had two cores of a 32-thread EPYC, and eight clients of the C library six more. Three such clusters ran at once. A transaction has 3 reads and 13 writes.
+Each row is one overload of 10 s, of which the last nine count. The top rate, of 400 in a closed loop, was taken before each cluster's three rows and after them, and fell by 6 to 19% meanwhile.
+
+| offered; timeout | useful, of the top rate before; after | the servers' CPU for a commit, µs; at the top rate, 176 to 214 | p99 in the second and fourth seconds after it, ms |
+|---|---|---|---|
+| 2 times; 250 ms | 84%; 104% | 210 | 17; 243 |
+| 3 times; 250 ms | 92%; 98% | 213 | 14; 32 |
+| 10 times; 250 ms | 84%; 97% | 224 | 95; 64 |
+| 2 times; 1 s | 85%; 91% | 235 | 22; 18 |
+| 3 times; 1 s | 90%; 104% | 215 | 30; 28 |
+| 10 times; 1 s | 79%; 98% | 219 | 100; 312 |
+| 3 times; 5 s | 80%; 99% | 215 | 2,046; 4,299 |
+| 10 times; 5 s | 89%; 95% | 224 | 2,046; 4,092 |
+| 3 times; none | 82%; 95% | 229 | 1,447; 45 |
+
+**So 90% is not shown.** The servers' cores are now as full as at the top rate, and few transactions die. What is missing is CPU for each commit. We guess at the small rounds, of about 13 transactions for the closed loop's 50, and have not tried larger ones.
+Before the overloads p99 was 11 to 110 ms. With a timeout of 5 s, late transactions still commit for five seconds, and set the p99. `status` named a limit in every row.
+
+| one run each, four at once, while the host withheld cores | figure |
+|---|---|
+| 3 times for 20 s, with a timeout of 1 s, against clients that shed beyond 500 in flight | 80%, from 23 to 56% |
+| A surge of 3 s, with timeouts of 250 ms and ten tries | All of the load got done afterwards, from 1 to 67% |
+| Batch work beside 1,000 commits a second, half of which spend 20 ms in their application | 12,378 a second, from about 200, and 20,215 without those 20 ms |
+| Wide transactions at 70% of their top rate, beside 20 small commits a second | 98% of their rate, with a p99 of 441 ms, and 172 alone |
 
 ## The steered rate, which came first
 
@@ -80,3 +108,7 @@ The hold is not released while the flood waits, so a tenant at 70% of the cluste
 - Commits, reads and the logs' searches carry no deadline. They come after admission, where queues are short.
 - A team of storage that lags slows all writers, the heaviest first, since a proxy does not know whose keys a commit has.
 - Feeds' debts, the logs' searches, the spacing of large commits and the loans of room keep their own rules. Resolvers' candidates count against no share of memory.
+- A client that is nearly the only one to commit can fake a queue with old read versions, while some node is saturated. Others' read-only transactions then wait, until that age has become usual.
+- The window counts commits that wait for one slow resolver, so those hold back transactions of other ranges too.
+- The usual latency follows a load that saturates nothing. An overload that comes out of such a load gets a longer queue.
+- The pacing modules, the proxy's admission and the client's queue have 2,152 lines without their tests, and had 1,801. They have 68 constants, and had 76.

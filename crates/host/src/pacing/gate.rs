@@ -38,15 +38,17 @@ pub struct Flow {
 }
 
 impl Flow {
-    /// Only a node is believed if it names another `origin`.
     pub fn of<R: Request>(reply: &Responder<R>, origin: Option<Origin>) -> Self {
-        let Some(Origin { client, weight, connection }) =
-            origin.filter(|_| reply.trust() == Trust::Node)
-        else {
-            let connection = reply.rights().is_none().then(|| reply.caller().connection);
-            return Self { principal: Principal::of(reply), connection };
-        };
-        Self { principal: Principal { id: ClientId(client), weight: weight.max(1) }, connection }
+        let connection = reply.rights().is_none().then(|| reply.caller().connection);
+        Self::relayed(origin, reply.trust())
+            .unwrap_or(Self { principal: Principal::of(reply), connection })
+    }
+
+    /// Only a node is believed if it names another `origin`. A client could take any weight, or run up another's debt.
+    fn relayed(origin: Option<Origin>, trust: Trust) -> Option<Self> {
+        let Origin { client, weight, connection } = origin.filter(|_| trust == Trust::Node)?;
+        let principal = Principal { id: ClientId(client), weight: weight.max(1) };
+        Some(Self { principal, connection })
     }
 
     /// What a relay says of the caller that `reply` is for.
