@@ -391,6 +391,13 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn only_a_node_may_name_another_origin() {
+        let origin = Some(Origin { client: 7, weight: 0, connection: Some(3) });
+        let flows = [Trust::Client, Trust::Node].map(|trust| Flow::relayed(origin, trust));
+        assert_eq!(flows, [None, Some(flow(7, 1, 3))]);
+    }
+
+    #[test]
     fn opening_forgives_all_debts() {
         let mut rig = Rig::new();
         rig.run(100, 1000 * MILLISECOND, &[(flow(0, 1, 0), 1e4, 1), (flow(1, 1, 1), 1e9, 1000)]);
