@@ -112,3 +112,5 @@ The hold is not released while the flood waits, so a tenant at 70% of the cluste
 - The window counts commits that wait for one slow resolver, so those hold back transactions of other ranges too.
 - The usual latency follows a load that saturates nothing. An overload that comes out of such a load gets a longer queue.
 - The pacing modules, the proxy's admission and the client's queue have 2,152 lines without their tests, and had 1,801. They have 68 constants, and had 76.
+- [Large commits still outrun storage](bugs/large-commits-outrun-storage.md): beside twenty writers of 9 MB, with storage on links of 30 Mbit/s, a read took 17.5 s. So few transactions fill no window, and the backlog is known too late.
+- The scenario `hostile` has not been run with this rule, and is still not drawn.

@@ -6,7 +6,7 @@
 ## Worst first
 
 1. **No gain in rate is shown at full size.** [The table](where-the-time-goes.md#with-the-order-team) has the causes: a log's thread fills with its subscribers, and admission then holds everybody back. The skeleton too missed the peak on those hosts. At half size a save took 79 ms at best, against the skeleton's 35.
-2. **[The one admission rule](one-admission-rule.md) has not run at full size.**
+2. **[The one admission rule](one-admission-rule.md) has not run at full size.** An overload gets 79 to 92% of the top rate, where the aim is 90%. It has more code than the rules before it, five floods of twelve can double a quiet tenant's p99, and large commits still outrun storage.
 3. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. A standby that is detached while out of reach keeps its old rights. After a forced recovery, a returning node that has only unfiled parts erases them. `history choose` lacks the check that `force-recover` has gained. held-logs-not-copied, moved-coordinator-is-needed and a read-only restore beside an expiry are not fixed.
 4. **Five fault tests are weaker,** in bold below.
 5. **The failure detector is not yet one rule,** and has as much code as before. `slow_sequencer` and the crowd of handshakes still fail, on a loaded host. At full size it blamed three machines during the load. Losing the sequencer with the next spare can take 600 ms.
