@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     early_reads::{Probes, Proof},
     messages::resolver::Prove,
     prefix_end,
+    tenants::KeySet,
 };
 use ledgerline_rpc::{Peer, PendingReply};
 use ledgerline_runtime::{Runtime, probe, provoke};
@@ -174,6 +175,18 @@ pub fn unlisted_writes(
     [ConflictRange::Span { begin, end: end.as_deref().unwrap_or(KEYSPACE_END) }]
         .into_iter()
         .collect()
+}
+
+/// A span that stands for a tenant's unlisted writes must not abort the bounded adds of those between its prefixes.
+pub(super) fn within(unlisted: ConflictRanges, writable: &KeySet) -> ConflictRanges {
+    let (Some(span @ ConflictRange::Span { .. }), 1) =
+        (unlisted.iter().next(), unlisted.iter().count())
+    else {
+        return unlisted;
+    };
+    let span = span.to_key_range();
+    let parts = Vec::from_iter(writable.ranges().iter().filter_map(|own| own.intersection(&span)));
+    parts.iter().filter_map(|it| ConflictRange::between(&it.begin, &it.end)).collect()
 }
 
 #[cfg(test)]

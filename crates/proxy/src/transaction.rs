@@ -20,7 +20,7 @@ use ledgerline_rpc::{Prepared, Responder};
 use ledgerline_runtime::{ClientId, Instant};
 use ring::digest::{SHA256, digest};
 
-use super::probes::unlisted_writes;
+use super::probes::{unlisted_writes, within};
 
 /// Storage takes about eight times as long to look a key up in the engine as to write it.
 const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
@@ -127,13 +127,16 @@ fn cost_beyond_a_write(kind: MutationKind) -> usize {
 impl Transaction {
     pub fn of_client(
         commit: Commit,
-        summary: Summary,
+        mut summary: Summary,
         responder: Responder<Commit>,
         now: Instant,
     ) -> Self {
         let Commit {
             id, priority, holds_turn, tag, read_version, reads, writes, mutations, ..
         } = commit;
+        if let Some(rights) = responder.rights() {
+            summary.unlisted = within(summary.unlisted, &rights.writable);
+        }
         let asker = Asker::Client(responder, now);
         Self {
             attempt: Some((id, read_version)),
