@@ -3,11 +3,14 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
-use ledgerline_client::{Database, Error, Result, Transaction};
+use ledgerline_client::{Database, Error, Tenant, Transaction};
 use ledgerline_protocol::{atomic, bounded::KEYS_MAX, messages::control::Configure};
 use ledgerline_runtime::race;
 use ledgerline_sim::{cluster::Cluster, scenario::Scenario, story::Story};
-use ledgerline_stories::{SECOND, application, stage};
+use ledgerline_stories::{
+    SECOND, application, stage,
+    tenants::{connect, set_tenant, write as commit},
+};
 
 const KEY: &str = "stock";
 
@@ -35,14 +38,6 @@ impl Counts {
     fn conflicts(&self) -> i64 {
         self.attempts.get() - self.granted.get() - self.refused.get()
     }
-}
-
-async fn commit(database: &Database, write: impl Fn(&Transaction)) -> Result<()> {
-    let body = async |transaction: Transaction| {
-        write(&transaction);
-        Ok(())
-    };
-    database.run(body).await
 }
 
 async fn value(database: &Database) -> i64 {
@@ -168,5 +163,27 @@ fn writes_with_no_conflict_range_leave_the_keys_between_them_alone() {
         };
         commit(&database, write).await.unwrap();
         add.commit().await.unwrap();
+    });
+}
+
+/// The proxy knows so many writes with no conflict ranges only as one span.
+#[test]
+fn a_tenants_bulk_load_aborts_bounded_adds_only_among_its_own_keys() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let tenant = Tenant { write: vec!["a".into(), "z".into()], ..Tenant::default() };
+        set_tenant(story, "loader", &tenant).await;
+        let (loader, database) = (connect(cluster, "loader"), application(cluster));
+        let adds = [KEY, "z100"].map(|key| (key, database.begin()));
+        for (key, transaction) in &adds {
+            transaction.read_version().await.unwrap();
+            transaction.add_within(key, 1, 0..=1);
+        }
+        let load = |tx: &Transaction| {
+            let keys = (0..2000).flat_map(|it| [format!("a{it}"), format!("z{it}")]);
+            keys.for_each(|key| tx.without_write_conflicts().add(key, 1));
+        };
+        commit(&loader, load).await.unwrap();
+        adds[0].1.commit().await.unwrap();
+        assert!(matches!(adds[1].1.commit().await, Err(Error::Conflict(_))));
     });
 }
