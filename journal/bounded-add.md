@@ -39,9 +39,9 @@ Once a key is sold out, the client refuses at its read version, and the pipeline
 - **A bounded add takes a turn only at its third loss.** One `set` aborts all that are under way, and a line would serve those at a few hundred a second. To somebody else's turn it is a blind write.
 - **Writes with no conflict range abort it.** We first left those unseen, as they are for reads. But counters are just what programs add to in that way, and the bound was then passed. Resolvers already heard of them for [early reads](early-reads.md), and index the candidates' only once a bounded add comes.
   The proxy knew over a kilobyte of them only as one span, and took all the writes of a client that had sorted its ranges for such. It now searches those, and cuts a tenant's span to its rights.
+  An independent attack then showed both remaining gaps on real processes. Adds beyond a commit's 1,000 keys missed such writes, and took a stock of 0 to -1. And a hundred of them starved every key between. Now all of such a commit's reads meet them, and a span stands only for over 16 KiB.
 
 ## Limits
 
-- A client's bounded adds beyond 1,000 keys in one commit are ordinary reads and writes, and so miss a write that has no conflict range.
 - No turn keeps out writes with no conflict range. A steady stream of them to its key, or of bulk loads around it, starves a bounded add.
 - A bounded add's start is its read version, also if the program has set an old one.
