@@ -119,6 +119,12 @@ impl Controller {
             }
         };
 
+        // A disk that has moved gives up its old seat for the new one.
+        let voting = candidates.iter().filter(|(it, _)| it.can_vote());
+        let voting = BTreeSet::from_iter(voting.map(|(_, it)| disk_of(it)));
+        candidates
+            .retain(|(preference, it)| preference.can_vote() || !voting.contains(&disk_of(it)));
+
         let voters = candidates.iter().filter(|(it, _)| it.can_vote());
         // Three coordinators survive no failure, so more are added without waiting.
         let is_urgent = old.len() == COPIES && candidates.len() > COPIES;
