@@ -574,6 +574,26 @@ fn a_coordinator_that_moves_in_a_power_cut_needs_no_command() {
     });
 }
 
+/// With no spare machine, the moved node is appointed beside the member that it was.
+#[test]
+fn a_coordinator_that_has_moved_holds_one_seat_so_all_can_move_again() {
+    stage(Scenario::calm(4), async |cluster, story| {
+        let moved = move_a_coordinator_in_a_power_cut(cluster).await;
+        while !view(story).cluster_state.coordinators.includes(&moved) {
+            cluster.sleep(SECOND).await;
+        }
+        cluster.sleep(3 * SECOND).await;
+        let old = &cluster.machines()[1..];
+        old.iter().for_each(|machine| cluster.cut_power(machine));
+        let new = Vec::from_iter(old.iter().map(|machine| move_disk(cluster, machine)));
+        new.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.set_seeds(&Vec::from_iter(new.iter().map(|it| it.nodes[0].address.clone())));
+        cluster.sleep(3 * SECOND).await;
+        readdress(cluster, &[]).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
+
 /// Known issue: moved-coordinator-is-needed.
 #[test]
 #[should_panic(expected = "did not serve again")]
