@@ -179,12 +179,15 @@ pub(super) fn problems(
         }
         // With fewer than three broken links, the two machines at the other ends may be the bad ones.
         let is_cut_off = edges.iter().filter(|edge| edge.contains(&machine)).count() >= COPIES;
-        Some(match member.report.links.is_lossy {
-            _ if is_cut_off => Problem::Unreachable,
-            // A few losses in a row look like a broken link.
-            true => Problem::PacketLoss,
-            false => Problem::BrokenLinks,
-        })
+        match member.report.links.is_lossy {
+            _ if is_cut_off => Some(Problem::Unreachable),
+            // A few losses in a row look like a broken link, also those that load causes.
+            true if verdicts::loses_packets(&member.report.links, limits) => {
+                Some(Problem::PacketLoss)
+            }
+            true => verdicts::own_problem(&member.report, limits),
+            false => Some(Problem::BrokenLinks),
+        }
     };
     roster.up().filter_map(|it| Some((it.process().address.clone(), problem(it)?))).collect()
 }

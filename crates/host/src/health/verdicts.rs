@@ -26,6 +26,8 @@ const STALLED_SHARE_MAX: f32 = 0.25;
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
 /// A busy machine drops packets in bursts. A bad link loses them in so many tenths of the time, or more.
 const STEADY_TENTHS: u8 = 7;
+/// Smaller shares of held probes differ threefold by chance.
+const LOSS_OF_LOAD_MIN: f32 = 0.01;
 
 pub type Report<'a> = (&'a Process, &'a NodeReport);
 
@@ -70,9 +72,11 @@ pub fn loss_of_load<'a>(
     machines.nth(tolerated).map(|(_, report)| report.links.holds.share)
 }
 
-fn loses_packets(Links { is_lossy, holds, .. }: &Links, limits: &Limits) -> bool {
-    let stands_out =
-        |usual| holds.tenths >= STEADY_TENTHS && holds.share >= usual * OUTLIER_FACTOR as f32;
+pub fn loses_packets(Links { is_lossy, holds, .. }: &Links, limits: &Limits) -> bool {
+    let stands_out = |usual: f32| {
+        holds.tenths >= STEADY_TENTHS
+            && holds.share >= usual.max(LOSS_OF_LOAD_MIN) * OUTLIER_FACTOR as f32
+    };
     *is_lossy && limits.loss_of_load.is_none_or(stands_out)
 }
 
