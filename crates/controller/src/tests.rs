@@ -596,6 +596,26 @@ fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
 }
 
 #[test]
+fn a_link_that_breaks_by_the_losses_of_load_blames_nobody() {
+    let (mut roster, now) = (roster(5, 5), Instant::default());
+    let mut heartbeat = heartbeat(process(3, 3), NodeClass::Any);
+    let links = &mut heartbeat.report.links;
+    (links.broken, links.is_lossy, links.lossy_peers) = (vec![process(4, 4)], true, 4);
+    (links.holds.share, links.holds.tenths) = (0.05, 10);
+    roster.hear(heartbeat, now);
+    let problems_if = |loss_of_load| {
+        let (norm, stall) = (Duration::ZERO, Duration::MAX);
+        let limits = Limits { norm, present_norm: norm, stall, write: stall, loss_of_load };
+        let cluster_state = cluster_state(Configuration::default());
+        let problems = problems(&roster, &cluster_state, &process(0, 0).address, &limits, now);
+        Vec::from_iter(problems.into_values())
+    };
+    assert_eq!(problems_if(None), [Problem::PacketLoss]);
+    assert_eq!(problems_if(Some(0.01)), [Problem::PacketLoss]);
+    assert_eq!(problems_if(Some(0.02)), []);
+}
+
+#[test]
 fn a_machine_that_keeps_failing_is_worse_than_ones_that_have_stalled() {
     let (mut roster, now) = (roster(5, 5), Instant::default());
     let failing = process(0, 0);
