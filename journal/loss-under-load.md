@@ -20,12 +20,19 @@ The story has eight logs under 6 MB/s, each of which loses 3% of its packets for
 | three times the third worst loaded machine, and runs count once. The order logs were noisy too | 5 of 7, and one more for a broken link | not run |
 | that, and holds in seven tenths of the window on any loaded node | 0 of 6 | **late on some of 200 seeds** |
 | both demands only while more than two loaded machines lose packets on three links | 1 of 6 | in time on 600 seeds |
-| **the same with two links,** on a later build | **4 of 8** | |
+| the same with two links, on a later build | 4 of 8 | |
+| **that, with the two changes below** | **1 of 10** | in time on 200 seeds |
 
 Comparing alone failed since a verdict takes only three held probes, and such small counts differ threefold by chance. The third rule was late since a hundred packets between two probes of a link, which is all that "loaded" means, is no heavy load.
 One bad machine spoils only one link of any other, so the last rule does not delay its verdict.
 
-**So rare bursts can still get a sound machine blamed,** and that story is not in the suite. In the one that is, all logs lose a packet in 200 and one loses 4%. All eight were named before, and now only that one is, on 8 seeds of 8.
+We had guessed that too few peers were losing packets at those moments. A trace of three failing seeds showed two other causes:
+
+- Two had a broken link, which a lossy node reports as lost packets without any comparison. The verdicts on the VMs may have come that way too. That path now compares as well.
+- One had 1.2% of its probes held, against 0.37%. So the peers' share now counts as at least 1%, and a node must lose over 1.5% of its packets one way to stand out.
+
+**One seed of ten still has a recovery,** for a broken link on a node that is not lossy. The simulator loses a retransmission as often as the first try, though the burst is over, so a probe can take 1.4 s.
+A link that is silent for a second is a fault by any rule that we have. So that story is [a patch](patches/bursts-of-loss.patch), and not in the suite. In the one that is, all logs lose a packet in 200 and one loses 4%. All eight were named before, and now only that one is, on 10 seeds of 10.
 
 Counting runs once has only a unit test, since the simulator's stalls lose no packet.
 

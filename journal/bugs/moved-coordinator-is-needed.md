@@ -20,7 +20,6 @@ Only an operator knows that the originals have stopped, and `readdress` is how t
 One of three could be done, and has not been. The shortest way is to treat the member as declared lost, so that the other two appoint anew. But that quorum of two need not meet the quorum of one
 that is left when an operator has declared two lost, so it makes a mistaken `declare-lost` worse. It needs the model check first. What it would save is one command.
 
-**A moved disk may be appointed twice.** With fewer than five other machines, the controller appoints the moved node as a spare, and keeps the member at its old address until that machine is declared lost.
-If all nodes move in that time, `readdress` finds one disk for two members, and refuses: the other member may have run on a copy, and have votes that this disk lacks. It names both, and advises `force-recover`.
-It used to report an empty list of missing coordinators. A fix would have the controller drop the old member when it appoints the same disk; that has not been tried.
-Random seeds do not reach this, since the simulator's operator declares a destroyed coordinator's machine lost before it makes a clone.
+**A moved disk was appointed twice,** which is fixed. With fewer than five other machines, the controller appointed the moved node as a spare, and kept the member at its old address until that machine was declared lost.
+If all nodes moved in that time, `readdress` found one disk for two members, and refused. The old member now goes in the same change, so the seats are as many as before. If the moved disk was only a copy, that is an ordinary replacement.
+`a_coordinator_that_has_moved_holds_one_seat_so_all_can_move_again` failed before. The refusal stays for the cluster states of earlier releases.
