@@ -25,6 +25,7 @@ use ledgerline_runtime::{Instant, probe, provoke, race};
 use super::{
     gathering::{Gathering, patience},
     hedge::{self, Deadline, Flight, Miss, worst_first},
+    hot_values::HotReads,
     locations::Team,
     read_queue::{Read, ReadInFlight, Reads},
     reply::Delivery,
@@ -69,12 +70,15 @@ struct Lane<'a, R: Request> {
 pub(super) async fn send_reads(storage: &Storage) {
     let (mut gets, mut scans) = (Lane::<Get>::new(storage), Lane::<Scan>::new(storage));
     let (runtime, mut queued) = (storage.runtime(), Reads::default());
+    let mut hot = HotReads::new(&storage.queue().hot_values, runtime);
     let mut timer: Option<BoxFuture<'static, ()>> = None;
     let mut departure: Option<(Instant, BoxFuture<'static, ()>)> = None;
     poll_fn(|cx| {
         let now = runtime.now();
         storage.queue().take(&mut queued, cx);
         let is_busy = gets.is_busy() || scans.is_busy();
+        hot.intercept(&mut queued.gets, now);
+        hot.poll(&mut queued.gets, now, cx);
         gets.send(&mut queued.gets, now, is_busy);
         scans.send(&mut queued.scans, now, is_busy);
         // Either kind takes the other along.

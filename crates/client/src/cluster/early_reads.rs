@@ -61,14 +61,19 @@ impl EarlyReads {
         Some(base)
     }
 
+    /// Whether a round of several transactions may have an older base than the newest.
+    pub fn may_go_back(&self, now: Instant) -> bool {
+        now >= self.newest_only_until
+    }
+
     /// What a round of several transactions should use in place of the `newest` base.
     pub fn stored_base(&mut self, newest: Version, now: Instant) -> Version {
         if self.excess_failures > EXCESS_FAILURES_MAX {
             (self.excess_failures, self.newest_only_until) = (0, now + NEWEST_ONLY_FOR);
         }
-        match now < self.newest_only_until {
-            true => newest,
-            false => newest.minus(self.storage_lag.as_micros() as u64),
+        match self.may_go_back(now) {
+            true => newest.minus(self.storage_lag.as_micros() as u64),
+            false => newest,
         }
     }
 

@@ -42,6 +42,8 @@ const REFUSAL_DOUBTED_FOR: Duration = Duration::from_secs(1);
 
 /// One more than the epoch of a site, or zero before it has one, and the ordinal of a generation there.
 type Term = (u64, u64);
+/// Tells a generation from those of other sites and runs too.
+pub(super) type Generation = (Term, Option<GenerationId>);
 
 /// Clones share their state.
 #[derive(Clone)]
@@ -172,6 +174,10 @@ impl Proxies {
 impl Pipeline {
     pub fn new(rpc: Rpc) -> Self {
         Self { rpc, state: Signal::default(), confirmations: Arc::default() }
+    }
+
+    pub fn generation(&self) -> Option<Generation> {
+        self.state.read(|state| state.proxies.as_ref().map(|it| (it.term, it.run)))
     }
 
     pub fn runtime(&self) -> &Runtime {

@@ -14,17 +14,20 @@ use std::{
 
 use futures::future::poll_fn;
 use ledgerline_protocol::{
-    ConflictRangesBuilder, Version,
+    ConflictRange, ConflictRangesBuilder, Version,
     early_reads::{Probes, Proof},
     messages::storage::{Get, Scan},
 };
 use parking_lot::Mutex;
 
 use super::{
+    hot_values::{HotProbes, HotValues},
     reply::Sender,
     request::{Request, Versioned},
 };
 use crate::{Error, Result, error::Rejection, handover::Awaited};
+
+const PROBE_BYTES_USUAL: usize = 96;
 
 pub(super) struct Read<R: Request> {
     pub request: R,
@@ -63,23 +66,39 @@ impl Reads {
 
 /// A round's probes in the making.
 pub(super) struct Probing {
-    pub base: Version,
-    pub ranges: ConflictRangesBuilder,
-    pub count: usize,
+    base: Version,
+    ranges: ConflictRangesBuilder,
+    count: usize,
 }
 
 impl Probing {
+    /// With the `hot` keys in its first places, and room for about `count` reads.
+    pub fn new(base: Version, hot: &HotProbes, count: usize) -> Self {
+        let bytes = (hot.keys().len() + count) * PROBE_BYTES_USUAL;
+        let mut ranges = ConflictRangesBuilder::with_capacity(bytes);
+        hot.keys().for_each(|key| ranges.push(ConflictRange::Key(key)));
+        Self { base, ranges, count: hot.keys().len() }
+    }
+
+    pub fn finish(self) -> Probes {
+        Probes { base: self.base, ranges: self.ranges.finish() }
+    }
+
     fn take<R: Versioned>(
         &mut self,
         held: &mut Vec<Read<R>>,
         answer: &Arc<Answer>,
         queued: &mut Vec<Read<R>>,
+        is_spared: impl Fn(&R) -> bool,
     ) {
         queued.extend(held.extract_if(.., |read| {
             let mut buffer = Vec::new();
             let Some(range) = read.request.probe(&mut buffer) else { return false };
             let bytes = self.ranges.len() + range.packed_bytes();
-            if self.count == Probes::RANGES_MAX || bytes > Probes::BYTES_MAX {
+            if self.count == Probes::RANGES_MAX
+                || bytes > Probes::BYTES_MAX
+                || is_spared(&read.request)
+            {
                 return false;
             }
             self.ranges.push(range);
@@ -93,6 +112,7 @@ impl Probing {
 
 #[derive(Default)]
 pub(super) struct ReadQueue {
+    pub hot_values: HotValues,
     queued: Mutex<(Reads, Option<Waker>)>,
     in_flight: AtomicUsize,
     /// How long read versions take, in microseconds. It falls at once and rises slowly, so few come sooner.
@@ -236,17 +256,22 @@ impl Answer {
         Ok(())
     }
 
-    pub(super) fn reads_held(&self) -> usize {
+    pub(super) fn reads_held(&self, hot: &HotProbes) -> usize {
         let Reads { gets, scans } = &self.waiters.lock().reads;
-        gets.len() + scans.len()
+        gets.iter().filter(|it| !hot.spares(&it.request)).count() + scans.len()
     }
 
     /// Queues the held reads that `probes` has room for, as early reads.
-    pub(super) fn read_early(self: &Arc<Self>, probes: &mut Probing, queue: &ReadQueue) {
+    pub(super) fn read_early(
+        self: &Arc<Self>,
+        probes: &mut Probing,
+        hot: &HotProbes,
+        queue: &ReadQueue,
+    ) {
         let held = &mut self.waiters.lock().reads;
         queue.add(|queued| {
-            probes.take(&mut held.gets, self, &mut queued.gets);
-            probes.take(&mut held.scans, self, &mut queued.scans);
+            probes.take(&mut held.gets, self, &mut queued.gets, |get| hot.spares(get));
+            probes.take(&mut held.scans, self, &mut queued.scans, |_| false);
         });
     }
 

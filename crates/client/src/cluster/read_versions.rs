@@ -34,8 +34,9 @@ use parking_lot::Mutex;
 use super::{
     departures::Departures,
     early_reads::EarlyReads,
+    hot_values::HotProbes,
     pipeline::{Pipeline, Proxies},
-    read_queue::{Answer, Outcome, ReadQueue},
+    read_queue::{Answer, Outcome, Probing, ReadQueue},
     stretch::Stretch,
     turns::{Turn, TurnWait, await_turn},
     waiting::{Round, Span, Waiting},
@@ -273,7 +274,9 @@ impl ReadVersions {
     }
 
     async fn serve(&self, priority: Priority, round: Round) {
-        let probes = self.read_early(priority, &round).unwrap_or_default();
+        let (hot_values, generation) = (&self.read_queue.hot_values, self.pipeline.generation());
+        let mut hot = hot_values.begin_round(self.runtime().now());
+        let probes = self.probe(priority, &round, &mut hot).unwrap_or_default();
         let ask = |confirming| {
             let (probes, round) = (&probes, &round);
             let request = move |&Proxies { ordinal, run, .. }: &Proxies| GetReadVersion {
@@ -313,28 +316,46 @@ impl ReadVersions {
             self.read_queue.on_version_after(now - asked);
             self.stretch.on_granted(granted.stretched_interval, round.transactions, now);
         }
-        let reads = probes.ranges.iter().count();
-        let proven = (0..reads).filter(|&place| proof.holds(place, probes.base, version)).count();
-        self.early_reads.lock().on_answer(proven, reads, storage_lag);
+        let generation = generation.filter(|it| self.pipeline.generation() == Some(*it));
+        hot_values.end_round(
+            &hot,
+            (probes.base, proof),
+            (generation, version),
+            self.runtime().now(),
+        );
+        let reads = hot.keys().len()..probes.ranges.iter().count();
+        let proven = reads.clone().filter(|&at| proof.holds(at, probes.base, version)).count();
+        self.early_reads.lock().on_answer(proven, reads.len(), storage_lag);
         self.on_committed(version);
         round.answer(&Ok(version), proof, &self.read_queue);
     }
 
     /// Sends the round's reads now, if that is likely to pay. Work that may be held back must wait for admission.
-    fn read_early(&self, priority: Priority, round: &Round) -> Option<Probes> {
-        let count = round.reads_held().min(Probes::RANGES_MAX);
-        if priority != Priority::Normal
-            || count == 0
-            || self.waiting(priority).read(Waiting::is_limited)
+    fn probe(&self, priority: Priority, round: &Round, hot: &mut HotProbes) -> Option<Probes> {
+        let is_early = priority == Priority::Normal && !self.waiting(priority).read(Waiting::is_limited);
+        let count = |hot: &HotProbes| match is_early {
+            true => round.reads_held(hot).min(Probes::RANGES_MAX - hot.keys().len()),
+            false => 0,
+        };
+        let (mut reads, now) = (count(hot), self.runtime().now());
+        let mut early_reads = self.early_reads.lock();
+        let may_go_back = round.transactions > 1 && early_reads.may_go_back(now);
+        if !may_go_back
+            && reads > 0
+            && hot.base_max.is_some_and(|it| Some(it) < early_reads.base(now))
         {
-            return None;
+            hot.give_way();
+            reads = count(hot);
         }
-        let (mut early_reads, now) = (self.early_reads.lock(), self.runtime().now());
-        let newest = early_reads.begin(count, now)?;
-        let base =
-            if round.transactions > 1 { early_reads.stored_base(newest, now) } else { newest };
+        let newest = (reads > 0).then(|| early_reads.begin(reads, now)).flatten();
+        let early =
+            newest.map(|it| if may_go_back { early_reads.stored_base(it, now) } else { it });
         drop(early_reads);
-        Some(round.read_early(base, count, &self.read_queue))
+        let mut probes = Probing::new(early.into_iter().chain(hot.base_max).min()?, hot, reads);
+        if early.is_some() {
+            round.read_early(&mut probes, hot, &self.read_queue);
+        }
+        Some(probes.finish())
     }
 
     /// Whether the cluster has got as far as `version`. It asks, unless it has just heard so.

@@ -7,19 +7,20 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
-    ConflictRangesBuilder, Version,
-    early_reads::{Probes, Proof},
+    early_reads::Proof,
     messages::proxy::{GetReadVersion, Priority},
 };
 use ledgerline_runtime::{Instant, probe};
 
-use super::read_queue::{Answer, Outcome, Probing, ReadQueue};
+use super::{
+    hot_values::HotProbes,
+    read_queue::{Answer, Outcome, Probing, ReadQueue},
+};
 use crate::Error;
 
 /// A round's transactions all read at once, and others queue behind them, so rounds of batch
 /// priority are small.
 const BATCH_TRANSACTIONS_MAX: u32 = 8;
-const PROBE_BYTES_USUAL: usize = 96;
 /// A transaction looks among so many of the last groups for one with about the same timeout.
 const GROUPS_OPEN: usize = 8;
 /// A retry and a first attempt are late after these parts of their timeouts.
@@ -200,18 +201,13 @@ impl Round {
         GetReadVersion::PATIENCE_MAX.min(self.groups.iter().map(left).max().unwrap_or_default() / 4)
     }
 
-    pub fn reads_held(&self) -> usize {
-        self.groups.iter().map(|group| group.answer.reads_held()).sum()
+    pub fn reads_held(&self, hot: &HotProbes) -> usize {
+        self.groups.iter().map(|group| group.answer.reads_held(hot)).sum()
     }
 
-    /// Sends the reads that are held, about `count`, at `base`. Call it once at most.
-    pub fn read_early(&self, base: Version, count: usize, queue: &ReadQueue) -> Probes {
-        let ranges = ConflictRangesBuilder::with_capacity(count * PROBE_BYTES_USUAL);
-        let mut probes = Probing { base, ranges, count: 0 };
-        for Group { answer, .. } in &self.groups {
-            answer.read_early(&mut probes, queue);
-        }
-        Probes { base, ranges: probes.ranges.finish() }
+    /// Sends the reads that are held, as far as `probes` has room. Call it once at most.
+    pub fn read_early(&self, probes: &mut Probing, hot: &HotProbes, queue: &ReadQueue) {
+        self.groups.iter().for_each(|group| group.answer.read_early(probes, hot, queue));
     }
 
     pub fn answer(self, outcome: &Outcome, proof: Proof, queue: &ReadQueue) {
@@ -231,6 +227,8 @@ impl Round {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_protocol::Version;
+
     use super::*;
 
     const FULL: usize = GetReadVersion::TRANSACTIONS_MAX as usize;
