@@ -134,3 +134,43 @@ fn a_consumer_that_takes_turns_has_no_producer_refused() {
         assert!(slowest < SECOND / 25 && pops.get() > 3000, "{pops:?}, and a push of {slowest:?}");
     });
 }
+
+async fn gets_served(cluster: &Cluster) -> u64 {
+    let mut gets = 0;
+    for node in cluster.nodes() {
+        gets += node.handle().unwrap().observe().await.unwrap().metrics.counter("reads");
+    }
+    gets
+}
+
+/// A hundred readers keep reading a counter, which now and then gets an addition. Every second one has no conflict range.
+#[test]
+fn readers_of_one_key_see_every_acknowledged_write_and_seldom_ask_storage() {
+    stage(nearby(), async |cluster, _| {
+        let (readers, writer) = ([(); 2].map(|()| application(cluster)), application(cluster));
+        let (begun, acknowledged, reads) = (Cell::new(0), Cell::new(0), Cell::new(0));
+        let read = async |reader: usize| loop {
+            let least = acknowledged.get();
+            let value =
+                readers[reader % 2].run(async |it| count(&it, "count").await).await.unwrap();
+            assert!((least..=begun.get()).contains(&value), "read {value} after {least}");
+            reads.update(|it| it + 1);
+        };
+        let add = async |number: u32| {
+            let add = async |transaction: Transaction| {
+                match number % 2 {
+                    0 => transaction.without_write_conflicts().add("count", 1),
+                    _ => transaction.add("count", 1),
+                }
+                Ok(())
+            };
+            begun.update(|it| it + 1);
+            writer.run(add).await.unwrap();
+            acknowledged.update(|it| it + 1);
+        };
+        let before = gets_served(cluster).await;
+        race(offer(cluster, 20, 0..2, add), join_all((0..100).map(read))).await;
+        let (reads, served) = (reads.get(), gets_served(cluster).await - before);
+        assert!(reads > 20_000 && served * 10 < reads, "storage served {served} of {reads} reads");
+    });
+}
