@@ -14,7 +14,7 @@ use crate::{
     bounded::{BoundedAdd, KeyDigest},
     codec::{self, DecodeError},
     conflict::unpack_all,
-    messages::resolver::Footprint,
+    messages::resolver::{Footprint, Values},
 };
 
 /// What a proxy asks a resolver about one transaction. [`Footprint`] explains the fields.
@@ -25,6 +25,7 @@ pub struct Check {
     pub read_version: Option<Version>,
     pub holds_turn: bool,
     pub sender: u64,
+    pub values: Values,
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
     pub unlisted: ConflictRanges,
@@ -47,8 +48,8 @@ struct Share {
 struct Header {
     place: u16,
     read_version: Option<Version>,
-    /// Of a transaction that holds a turn.
-    sender: Option<u64>,
+    /// The sender and the values of a transaction that holds a turn.
+    turn: Option<(u64, Values)>,
     /// Of its five parts of [`Share::ranges`].
     lengths: [usize; 5],
     stamped_bytes: usize,
@@ -84,7 +85,7 @@ pub fn encode(checks: &[Check]) -> Bytes {
         headers.push(Header {
             place,
             read_version,
-            sender: check.holds_turn.then_some(check.sender),
+            turn: check.holds_turn.then(|| (check.sender, check.values.clone())),
             lengths: [unlisted, added, reads, prefix.len(), ranges.len() - suffixes_begin],
             stamped_bytes: ranges.len() - stamped_begin,
             reads_meet_unlisted: check.reads_meet_unlisted,
@@ -99,7 +100,7 @@ pub fn decode(share: &[u8]) -> Result<Vec<(u16, Footprint)>, DecodeError> {
     let Share { headers, ranges: mut rest } = codec::decode(share)?;
     let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
     let footprint =
-        |Header { place, read_version, sender, lengths, stamped_bytes, reads_meet_unlisted }| {
+        |Header { place, read_version, turn, lengths, stamped_bytes, reads_meet_unlisted }| {
             let [unlisted, added, reads, prefix, suffixes] = lengths;
             let (unlisted, added) = (cut(unlisted)?.try_into()?, cut(added)?.try_into()?);
             let reads = cut(reads)?.try_into()?;
@@ -107,12 +108,14 @@ pub fn decode(share: &[u8]) -> Result<Vec<(u16, Footprint)>, DecodeError> {
             if !ends_with_rooms(&suffixes, stamped_bytes) {
                 return Err(Malformed);
             }
+            let (sender, values) = turn.map_or((None, Vec::new()), |it| (Some(it.0), it.1));
             let (holds_turn, writes) = (sender.is_some(), PrefixedRanges::new(prefix, suffixes));
             let writes = writes.ok_or(Malformed)?;
             let footprint = Footprint {
                 read_version,
                 holds_turn,
                 sender,
+                values,
                 reads,
                 writes,
                 stamped_bytes,

@@ -28,6 +28,7 @@ mod shares;
 mod site;
 mod tally;
 mod transaction;
+mod turn_values;
 
 use std::{
     cell::{Cell, RefCell},

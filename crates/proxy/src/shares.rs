@@ -77,13 +77,14 @@ impl Partitions {
                 if is_stamped
                     || [&reads, &writes, &unlisted, &added].iter().any(|it| !it.is_empty())
                 {
-                    let bounded_adds = Vec::new();
+                    let (bounded_adds, values) = (Vec::new(), whole.values.clone());
                     share.push(Check {
                         reads,
                         writes,
                         unlisted,
                         added,
                         bounded_adds,
+                        values,
                         stamped_prefixes,
                         ..whole
                     });

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
     bounded::{self, BoundedAdd, KeyDigest},
     limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
     messages::proxy::{Commit, CommitOutcome, Priority},
+    messages::resolver::Values,
     metrics::Usage,
     share::Check,
     tag::Tag,
@@ -20,7 +21,10 @@ use ledgerline_rpc::{Prepared, Responder};
 use ledgerline_runtime::{ClientId, Instant};
 use ring::digest::{SHA256, digest};
 
-use super::probes::{unlisted_writes, within};
+use super::{
+    probes::{unlisted_writes, within},
+    turn_values::values_left,
+};
 
 /// Storage takes about eight times as long to look a key up in the engine as to write it.
 const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
@@ -43,6 +47,7 @@ pub struct Summary {
     unbounded_operations: usize,
     clears: usize,
     unlisted: ConflictRanges,
+    values: Values,
     /// What precedes the versionstamp in each key that has one.
     stamped_prefixes: Vec<Key>,
     added: ConflictRanges,
@@ -64,7 +69,8 @@ impl Summary {
         let unlisted = unlisted_writes(mutations, writes, bounded_adds);
         let (added, bounded_adds) =
             (commit.added().collect(), bounded_adds.iter().map(digested).collect());
-        let mut summary = Self { unlisted, added, bounded_adds, ..Self::default() };
+        let values = values_left(commit);
+        let mut summary = Self { unlisted, values, added, bounded_adds, ..Self::default() };
         for Mutation { kind, key, .. } in mutations.iter() {
             summary.mutations += 1;
             summary.cost += OVERHEAD_BYTES + cost_beyond_a_write(kind);
@@ -291,6 +297,7 @@ impl Transaction {
             read_version: self.attempt.map(|(_, read_version)| read_version),
             holds_turn: self.holds_turn,
             sender,
+            values: self.summary.values.clone(),
             reads: reads.finish(),
             writes: self.writes.clone(),
             unlisted: self.summary.unlisted.clone(),

@@ -27,6 +27,7 @@ mod reservations;
 mod tests;
 mod turns;
 mod validator;
+mod values;
 mod writes;
 
 use std::{
@@ -56,6 +57,7 @@ use probes::Prover;
 use reservations::Reservations;
 use turns::Horizon;
 pub use validator::Validator;
+use values::ValuesLeft;
 
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
 const REFOLLOW_DELAY: Duration = Duration::from_millis(10);
@@ -85,6 +87,7 @@ struct State {
     duty: Duty,
     validator: Validator,
     meter: Meter,
+    values: ValuesLeft,
 }
 
 impl Resolver {
@@ -97,6 +100,7 @@ impl Resolver {
             duty: Duty::default(),
             validator: Validator::new(checker.listing_from(settings.list_bytes_min)),
             meter: Meter::new(Key::new()),
+            values: ValuesLeft::default(),
         };
         let resolver = Rc::new(Self {
             tasks: tasks.clone(),
@@ -180,7 +184,12 @@ impl Resolver {
         }
         for cut in &cuts {
             state.validator.apply(cut, |committed| {
-                self.lines.on_writes(committed.iter().map(|transaction| &transaction.writes))
+                self.lines.on_writes(committed.iter().map(|transaction| &transaction.writes));
+                for transaction in committed {
+                    state
+                        .values
+                        .on_commit(cut.version, transaction, |key| self.lines.is_awaited(key));
+                }
             });
             self.reservations.call_starving(cut.version);
         }

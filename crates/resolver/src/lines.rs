@@ -181,6 +181,11 @@ impl Lines {
         }
     }
 
+    /// Whether anybody waits in a line that begins at `key`.
+    pub fn is_awaited(&self, key: &[u8]) -> bool {
+        self.0.borrow().lines.get(key).is_some_and(|line| !line.waiting.is_empty())
+    }
+
     pub fn any_reserved(&self) -> bool {
         !self.0.borrow().reserved.is_empty()
     }

@@ -16,8 +16,8 @@
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
 //! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
 //!
-//! No promise rests on any of this. A turn gives only a committed version, and the holder is
-//! checked like anyone else. The client's `turns` has the rest.
+//! No promise rests on any of this. A turn gives only a committed version, with some [`super::values`] that are proven at it,
+//! and the holder is checked like anyone else. The client's `turns` has the rest.
 
 use std::{rc::Rc, slice::from_ref, time::Duration};
 
@@ -26,7 +26,7 @@ use ledgerline_protocol::{
     ConflictRange, ConflictRanges, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
     messages::{
-        resolver::{AwaitTurn, CheckId},
+        resolver::{AwaitTurn, CheckId, Turn},
         sequencer::FollowWatermark,
     },
 };
@@ -189,7 +189,9 @@ impl Resolver {
         let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
         // Once a range is written, this transaction has either won or is sure to lose.
         let (began, written) = (runtime.now(), place.next_write());
-        feed.send(&version).await.ok()?;
+        feed.send(&Turn { version, values: self.values_at(version, ranges, feed.rights()) })
+            .await
+            .ok()?;
         probe("resolver: gave a turn");
 
         let free = match feed.while_open(runtime.timeout(length, written)).await {

@@ -24,7 +24,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use ledgerline_protocol::{
-    Version,
+    Value, Version,
     early_reads::{Probes, Proof},
     messages::proxy::{GetReadVersion, Granted, Priority},
 };
@@ -107,6 +107,13 @@ impl ReadVersion {
             Self::Asked(round) if let Some(Ok(version)) = round.peek() => Self::Given(*version),
             _ => self.clone(),
         }
+    }
+
+    /// What `key` holds at this version, if that has come with a turn.
+    pub fn value_from_turn(&self, key: &[u8]) -> Option<Option<Value>> {
+        let Self::InTurn(called) = self else { return None };
+        let (Ok(version), Some(turn)) = called.peek()? else { return None };
+        turn.value_at(*version, key)
     }
 
     pub fn holds_turn(&self) -> bool {
@@ -194,7 +201,7 @@ impl ReadVersions {
             let end = turn_wait.useful_until.map_or(now + patience, |it| it.min(now + patience));
             let turn = await_turn(&this.pipeline, &turn_wait, end);
             match this.runtime().timeout(end - now, turn).await {
-                Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
+                Ok(Some(turn)) => (Ok(ordinary.max(turn.version())), Some(turn)),
                 _ => {
                     probe("client: went without a turn");
                     (this.ask_within(priority, true, span).outcome().await, None)
@@ -332,7 +339,8 @@ impl ReadVersions {
 
     /// Sends the round's reads now, if that is likely to pay. Work that may be held back must wait for admission.
     fn probe(&self, priority: Priority, round: &Round, hot: &mut HotProbes) -> Option<Probes> {
-        let is_early = priority == Priority::Normal && !self.waiting(priority).read(Waiting::is_limited);
+        let is_early =
+            priority == Priority::Normal && !self.waiting(priority).read(Waiting::is_limited);
         let count = |hot: &HotProbes| match is_early {
             true => round.reads_held(hot).min(Probes::RANGES_MAX - hot.keys().len()),
             false => 0,

@@ -88,8 +88,12 @@ impl Storage {
 
     /// The read leaves as soon as its version is known, whether or not the result is awaited.
     pub fn get(&self, version: &ReadVersion, key: Key) -> Reply<(Key, Option<Value>)> {
+        let in_turn = matches!(version, ReadVersion::InTurn(_)).then(|| version.clone());
         self.submit(version, |reads, version, reply| {
-            reads.gets.push(Read::new(Get { version, key }, reply));
+            match in_turn.and_then(|it| it.value_from_turn(&key)) {
+                Some(value) => reply.send(Ok((key, value))),
+                None => reads.gets.push(Read::new(Get { version, key }, reply)),
+            }
         })
     }
 

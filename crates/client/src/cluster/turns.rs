@@ -19,7 +19,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledgerline_protocol::{Key, KeyRange, Version, messages::resolver::AwaitTurn};
+use ledgerline_protocol::{
+    Key, KeyRange, Value, Version,
+    messages::resolver::{self, AwaitTurn},
+};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{Instant, race};
 
@@ -28,8 +31,22 @@ use super::{
     server::{InFlight, Server},
 };
 
-/// The resolvers' streams, which keep the turn for as long as the attempt has its read version.
-pub(crate) type Turn = Arc<[Replies<Version>]>;
+/// What each resolver gave, and its stream, which keeps the turn for as long as the attempt has its read version.
+#[derive(Clone)]
+pub(crate) struct Turn(Arc<[(resolver::Turn, Replies<resolver::Turn>)]>);
+
+impl Turn {
+    pub fn version(&self) -> Version {
+        self.0.iter().map(|(given, _)| given.version).max().unwrap_or_default()
+    }
+
+    /// What `key` holds at `version`, if that came with the turn.
+    pub fn value_at(&self, version: Version, key: &[u8]) -> Option<Option<Value>> {
+        let given = self.0.iter().filter(|(given, _)| given.version == version);
+        let mut values = given.flat_map(|(given, _)| &given.values);
+        values.find(|(known, _)| known == key).map(|(_, value)| value.clone())
+    }
+}
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
@@ -51,9 +68,9 @@ pub(super) async fn await_turn(
     pipeline: &Pipeline,
     turn_wait: &TurnWait,
     end: Instant,
-) -> Option<(Version, Turn)> {
+) -> Option<Turn> {
     let proxies = pipeline.proxies().await.ok()?;
-    let (mut version, mut streams) = (Version(0), Vec::new());
+    let mut streams = Vec::new();
     let lost_at = turn_wait.lost_at.iter().filter_map(|key| proxies.resolver_for(key));
     let mut was_refused = false;
     for (resolver, ranges) in claims(&proxies, &turn_wait.request)? {
@@ -70,8 +87,7 @@ pub(super) async fn await_turn(
             let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
             let lost = pipeline.server_lost(&proxies, resolver).map(|()| None);
             if let Ok(called) = race(stream.next().map(Some), lost).await? {
-                version = version.max(called);
-                streams.push(stream);
+                streams.push((called, stream));
                 continue;
             }
         }
@@ -79,7 +95,7 @@ pub(super) async fn await_turn(
         was_refused = true;
         pipeline.runtime().sleep(turn_wait.backoff).await;
     }
-    (!streams.is_empty()).then(|| (version, streams.into()))
+    (!streams.is_empty()).then(|| Turn(streams.into()))
 }
 
 /// Whom it may ask for which ranges, in order.

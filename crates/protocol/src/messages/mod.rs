@@ -182,7 +182,7 @@ requests! {
 
     37 Node     Call   resolver::AwaitCut => ();
     50 Node     Call   resolver::CheckShare => resolver::Verdicts;
-    51 Client   Stream resolver::AwaitTurn => crate::Version;
+    51 Client   Stream resolver::AwaitTurn => resolver::Turn;
     52 Node     Call   resolver::Prove => Vec<crate::early_reads::Proof>;
 
     53 Operator Call   log::ReadDropped => Result<Option<Vec<log::Batch>>, String>;

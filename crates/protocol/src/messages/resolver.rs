@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{log::PayloadId, proxy::Abort};
 use crate::{
-    BootId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version, early_reads::Probes,
+    BootId, ConflictRanges, GenerationId, Key, KeyRange, PrefixedRanges, Value, Version,
+    early_reads::Probes,
 };
 
 /// One check of some of a payload's transactions. Those whose verdicts grow stale are checked again.
@@ -112,6 +113,8 @@ pub struct Footprint {
     pub holds_turn: bool,
     /// Which client says so, as the proxy knows it.
     pub sender: Option<u64>,
+    /// If it holds a turn: what it leaves in some keys that it has read.
+    pub values: Values,
     pub reads: ConflictRanges,
     pub writes: PrefixedRanges,
     /// So many bytes at the end of `writes` are spans between two versionstamps, which [`Self::stamp`] fills in.
@@ -132,8 +135,8 @@ pub enum Verdict {
     TooOld,
 }
 
-/// From a client whose transaction lost a conflict over a range that it also writes. The reply,
-/// a committed version to read at, comes when it is this transaction's turn. The turn lasts until
+/// From a client whose transaction lost a conflict over a range that it also writes. The reply
+/// comes when it is this transaction's turn. The turn lasts until
 /// one of the ranges is written, or the client ends the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurn {
@@ -158,3 +161,14 @@ pub struct AwaitTurn {
 impl AwaitTurn {
     pub const RANGES_MAX: usize = 64;
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    /// A committed version to read at.
+    pub version: Version,
+    /// What some of the keys that were asked for hold at that version.
+    pub values: Values,
+}
+
+/// `None` for a key that has no value.
+pub type Values = Vec<(Key, Option<Value>)>;
