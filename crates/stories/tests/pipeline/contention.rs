@@ -1,6 +1,9 @@
 //! Honest transactions that want the same keys.
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use futures::future::{join, join_all, try_join_all};
 use ledgerline_client::{Database, Error, Options, Result, Scan, Transaction};
@@ -104,6 +107,47 @@ fn a_hot_key_keeps_its_rate_when_its_line_is_longer_than_its_callers_wait() {
         let patient = commits_at_a_hot_key(cluster, "one", None).await;
         let hurried = commits_at_a_hot_key(cluster, "other", Some(SECOND / 4)).await;
         assert!(hurried * 10 >= patient * 9, "{hurried} a second with timeouts, and {patient}");
+    });
+}
+
+/// Blind additions, some with no conflict range, land in the holders' batches and between their turns.
+#[test]
+fn values_that_come_with_turns_miss_no_other_write() {
+    stage(nearby(), async |cluster, _| {
+        let (databases, adder) = ([(); 2].map(|()| application(cluster)), application(cluster));
+        let (rng, seen) = (cluster.rng.fork(), RefCell::new(Vec::new()));
+        let update = async |transaction: Transaction| {
+            let value = count(&transaction, "count").await?;
+            let version = transaction.read_version().await?;
+            seen.borrow_mut().push((version, value));
+            transaction.set("count", (value + 1).to_le_bytes());
+            if value % 7 == 0 {
+                transaction.add("count", 1);
+            }
+            Ok(())
+        };
+        let work = async |worker: usize| loop {
+            databases[worker % 2].run(update).await.unwrap();
+        };
+        let add = async |number: u32| {
+            cluster.sleep(Duration::from_micros(rng.below(10_000) as u64)).await;
+            let add = async |transaction: Transaction| {
+                match number % 2 {
+                    0 => transaction.without_write_conflicts().add("count", 1000),
+                    _ => transaction.add("count", 1000),
+                }
+                Ok(())
+            };
+            adder.run(add).await.unwrap();
+        };
+        race(offer(cluster, 100, 0..2, add), join_all((0..10).map(work))).await;
+        assert!(seen.borrow().len() > 200);
+        let check = async |(version, value)| {
+            let transaction = adder.begin();
+            transaction.set_read_version(version);
+            assert_eq!(count(&transaction, "count").await, Ok(value), "at {version:?}");
+        };
+        join_all(seen.take().into_iter().map(check)).await;
     });
 }
 

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     messages::{
         control::Configure,
         proxy::{Commit, Priority},
-        resolver::AwaitTurn,
+        resolver::{AwaitTurn, Turn},
     },
 };
 use ledgerline_runtime::race;
@@ -295,7 +295,7 @@ fn assert_blind_writers_keep(percent: u32, range: KeyRange) {
         let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"x")]);
         let squat = async |_| loop {
             let mut turn = squatter.rpc().stream(resolver, &claim);
-            let Ok(read_version) = turn.next().await else {
+            let Ok(Turn { version: read_version, .. }) = turn.next().await else {
                 cluster.sleep(SECOND / 100).await;
                 continue;
             };
@@ -531,7 +531,7 @@ fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
                 };
                 let mut turn =
                     squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
-                let Ok(read_version) = turn.next().await else {
+                let Ok(Turn { version: read_version, .. }) = turn.next().await else {
                     cluster.sleep(SECOND / 100).await;
                     continue;
                 };
@@ -787,7 +787,7 @@ fn assert_refusals_at_most(per_thousand: usize, written: [&'static str; 2]) {
                 };
                 let mut turn =
                     squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
-                let Ok(read_version) = turn.next().await else {
+                let Ok(Turn { version: read_version, .. }) = turn.next().await else {
                     cluster.sleep(SECOND / 100).await;
                     continue;
                 };
@@ -965,7 +965,7 @@ fn assert_user_commits_beside_oldest_claims(keys: &'static [&str], claims: usize
                 patience: Duration::MAX,
             };
             let mut turn = squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
-            let Ok(read_version) = turn.next().await else { continue };
+            let Ok(Turn { version: read_version, .. }) = turn.next().await else { continue };
             let commit = Commit {
                 ordinal: state.ordinal(),
                 run: None,
