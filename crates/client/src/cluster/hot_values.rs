@@ -281,3 +281,47 @@ impl<'a> HotReads<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It has read a hot key at version 100 of the first generation.
+    fn knowing_a_value() -> HotValues {
+        let values = HotValues::default();
+        round(&values, 1, [0, 100]);
+        assert!(values.0.lock().add(0, &Key::from("key")));
+        values.0.lock().learn(1, Version(100), None, Instant::default());
+        values
+    }
+
+    /// One that proves all its probes.
+    fn round(values: &HotValues, ordinal: u64, versions: [u64; 2]) {
+        let ([base, version], now) = (versions.map(Version), Instant::default());
+        let granted = (Some(((0, ordinal), None)), version);
+        values.end_round(&values.begin_round(now), (base, Proof::UNOPPOSED), granted, now);
+    }
+
+    fn versions_known(values: &HotValues) -> Vec<u64> {
+        let keys = &values.0.lock().keys;
+        let is_known = |at: &u64| {
+            keys.iter().any(|it| it.value_at(Version(*at), Instant::default()).is_some())
+        };
+        (0..200).filter(is_known).collect()
+    }
+
+    #[test]
+    fn a_value_is_known_from_its_read_for_as_far_as_proofs_reach_without_a_gap() {
+        let values = knowing_a_value();
+        round(&values, 1, [90, 102]);
+        round(&values, 1, [103, 110]);
+        assert_eq!(versions_known(&values), [100, 101, 102]);
+    }
+
+    #[test]
+    fn no_value_is_known_in_another_generation() {
+        let values = knowing_a_value();
+        round(&values, 2, [100, 102]);
+        assert_eq!(versions_known(&values), [0; 0]);
+    }
+}
