@@ -1,6 +1,6 @@
 # Hot ranges
 
-**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes. Sending the key's value with it was [built, and removed](#sending-the-value-with-the-turn). A client whose turns are slow,
+**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes. [The lines have since been rebuilt](contention.md), and the key's value comes with a turn again. A client whose turns are slow,
 come to nothing or hold up bystanders gets at most a sixth of the time ([below](#a-slow-or-hostile-holder)). Early and rushed turns are gone ([batching](batching.md)).
 
 ## The problem
