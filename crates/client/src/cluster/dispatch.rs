@@ -25,7 +25,7 @@ use ledgerline_runtime::{Instant, probe, provoke, race};
 use super::{
     gathering::{Gathering, patience},
     hedge::{self, Deadline, Flight, Miss, worst_first},
-    hot_values::HotReads,
+    hot_reads::HotReads,
     locations::Team,
     read_queue::{Read, ReadInFlight, Reads},
     reply::Delivery,

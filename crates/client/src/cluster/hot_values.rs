@@ -8,62 +8,45 @@
 //! - A proof counts only if its base is not above the versions that are known already.
 //! - All is forgotten when the generation changes, since another history may use the same versions.
 
-use std::{
-    collections::BTreeMap,
-    hash::BuildHasher,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Key, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, Version, early_reads::Proof,
     messages::storage::Get,
 };
-use ledgerline_runtime::{Instant, Runtime, probe, provoke};
+use ledgerline_runtime::Instant;
 use parking_lot::Mutex;
-use rustc_hash::FxBuildHasher;
 
-use super::{
-    pipeline::Generation,
-    read_queue::Read,
-    reply::{self, Delivery},
-};
-use crate::Result;
+use super::pipeline::Generation;
 
 /// Any others are read as usual. These and their lengths leave nearly all of a round's probes to early reads.
 const KEYS_MAX: usize = 16;
 const KEY_BYTES_MAX: usize = 256;
-/// A key is hot once it leads the other keys of its counter by this many gets, and two of them are at one version.
-/// So it is never one that only a single transaction after another reads and writes.
-const LEAD_MIN: u8 = 32;
-/// So a key needs about one get in this many.
-const COUNTERS: usize = 256;
 /// Each round takes one credit from a hot key, and each get earns it this many. Without any, it is forgotten.
 const CREDIT_FOR_A_GET: u32 = 4;
 const CREDIT_MAX: u32 = 64;
 const PROOFS_MAX: u8 = 8;
 /// In time and in versions. Older reads go to storage, which knows when they are too old.
-const AGE_MAX: Duration = Duration::from_secs(1);
+pub(super) const AGE_MAX: Duration = Duration::from_secs(1);
 /// A value that is further behind is not probed, since the round's early reads would have to go back as far.
 const LAG_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct HotValues(Mutex<Table>);
+pub(super) struct HotValues(pub Mutex<Table>);
 
 #[derive(Default)]
-struct Table {
-    keys: Vec<HotKey>,
+pub(super) struct Table {
+    pub keys: Vec<HotKey>,
     serials: u64,
     /// With the first and the highest read version that it has granted.
     generation: Option<(Generation, Version, Version)>,
 }
 
-struct HotKey {
+pub(super) struct HotKey {
     /// A key that is forgotten and comes back has another.
-    serial: u64,
-    hash: u64,
-    key: Key,
+    pub serial: u64,
+    pub hash: u64,
+    pub key: Key,
     known: Option<Known>,
     credit: u32,
     /// Each proof adds one, and each failure halves them.
@@ -159,7 +142,7 @@ impl HotValues {
 }
 
 impl Table {
-    fn add(&mut self, hash: u64, key: &Key) -> bool {
+    pub fn add(&mut self, hash: u64, key: &Key) -> bool {
         let is_ordinary = *key < SYSTEM_BEGIN || key == METADATA_VERSION_KEY;
         if self.keys.len() == KEYS_MAX || key.len() > KEY_BYTES_MAX || !is_ordinary {
             return false;
@@ -170,7 +153,7 @@ impl Table {
         true
     }
 
-    fn learn(&mut self, serial: u64, version: Version, value: Option<Value>, heard: Instant) {
+    pub fn learn(&mut self, serial: u64, version: Version, value: Option<Value>, heard: Instant) {
         let is_of_generation = self.generation.is_some_and(|(_, first, _)| first <= version);
         let is_newer = |hot: &HotKey| hot.known.as_ref().is_none_or(|it| it.through < version);
         if let Some(hot) = self.keys.iter_mut().find(|it| it.serial == serial && is_newer(it))
@@ -183,102 +166,14 @@ impl Table {
 }
 
 impl HotKey {
-    fn value_at(&self, version: Version, now: Instant) -> Option<&Option<Value>> {
+    pub fn on_get(&mut self) {
+        self.credit = CREDIT_MAX.min(self.credit + CREDIT_FOR_A_GET);
+    }
+
+    pub fn value_at(&self, version: Version, now: Instant) -> Option<&Option<Value>> {
         let Known { value, from, through, heard, .. } = self.known.as_ref()?;
         let is_recent = now - *heard < AGE_MAX && through.time_since(version) < AGE_MAX;
         ((*from..=*through).contains(&version) && is_recent).then_some(value)
-    }
-}
-
-type Row = (Key, Option<Value>);
-/// A hot key's serial, and the version at which it is being read.
-type FetchId = (u64, Version);
-
-/// The part of the task that sends reads which finds the hot keys, and answers their gets.
-pub(super) struct HotReads<'a> {
-    values: &'a HotValues,
-    runtime: &'a Runtime,
-    /// A key's hash picks a counter, which holds the hash of its leading key, the lead, and the version of its last get.
-    counters: Box<[(u64, u8, Version); COUNTERS]>,
-    waiting: BTreeMap<FetchId, Vec<Read<Get>>>,
-    fetches: FuturesUnordered<BoxFuture<'a, (FetchId, Option<Result<Row>>)>>,
-}
-
-impl<'a> HotReads<'a> {
-    pub fn new(values: &'a HotValues, runtime: &'a Runtime) -> Self {
-        let (counters, waiting) = (Box::new([Default::default(); COUNTERS]), BTreeMap::new());
-        Self { values, runtime, counters, waiting, fetches: FuturesUnordered::new() }
-    }
-
-    /// Takes the gets of hot keys out of those that are about to be sent, and puts in what those need.
-    pub fn intercept(&mut self, gets: &mut Vec<Read<Get>>, now: Instant) {
-        if gets.is_empty() {
-            return;
-        }
-        let (mut table, mut answered) = (self.values.0.lock(), Vec::new());
-        let is_hot = |read: &mut Read<Get>| {
-            let (key, hash) = (&read.request.key, FxBuildHasher.hash_one(&read.request.key[..]));
-            table.keys.iter().any(|it| it.hash == hash && it.key == *key)
-                || self.has_lead(hash, read.request.version) && table.add(hash, key)
-        };
-        for read in Vec::from_iter(gets.extract_if(.., is_hot)) {
-            let (Get { version, key }, is_early) = (&read.request, read.early.is_some());
-            let hot = table.keys.iter_mut().find(|it| it.key == *key).expect("it was just seen");
-            hot.credit = CREDIT_MAX.min(hot.credit + CREDIT_FOR_A_GET);
-            let id = (hot.serial, *version);
-            match hot.value_at(*version, now) {
-                // Its rows are used only with a proof of its own.
-                Some(_) if is_early => gets.push(read),
-                Some(value) => answered.push((read, value.clone())),
-                None => {
-                    if !self.waiting.contains_key(&id) {
-                        gets.push(self.fetch(id, read.request.clone()));
-                    }
-                    let waiting = self.waiting.entry(id).or_default();
-                    if is_early { gets.push(read) } else { waiting.push(read) }
-                }
-            }
-        }
-        drop(table);
-        let mut delivery = Delivery::new();
-        for (read, value) in answered {
-            probe("client: knew a hot key's value");
-            delivery.add(read.reply, Ok((read.request.key, value)));
-        }
-        delivery.send();
-    }
-
-    /// Counts one get.
-    fn has_lead(&mut self, hash: u64, version: Version) -> bool {
-        let (leader, lead, last) = &mut self.counters[hash as usize % COUNTERS];
-        *leader = if *lead == 0 { hash } else { *leader };
-        *lead = if *leader == hash { LEAD_MIN.min(*lead + 1) } else { *lead - 1 };
-        let is_repeat = *leader == hash && std::mem::replace(last, version) == version;
-        let is_hot = is_repeat && *lead == LEAD_MIN;
-        *lead = if is_hot { 0 } else { *lead };
-        is_hot || provoke("client: took any key for a hot one")
-    }
-
-    fn fetch(&mut self, id: FetchId, request: Get) -> Read<Get> {
-        let (sender, reply) = reply::channel();
-        let fetch = self.runtime.timeout(AGE_MAX, reply).map(move |it| (id, it.ok()));
-        self.fetches.push(fetch.boxed());
-        Read::new(request, sender)
-    }
-
-    /// Answers those who have shared a request. If that took too long, they are added to `gets`, to be sent one by one.
-    pub fn poll(&mut self, gets: &mut Vec<Read<Get>>, now: Instant, cx: &mut Context<'_>) {
-        while let Poll::Ready(Some((id, reply))) = self.fetches.poll_next_unpin(cx) {
-            let waiting = self.waiting.remove(&id).unwrap_or_default();
-            let Some(reply) = reply else {
-                gets.extend(waiting);
-                continue;
-            };
-            if let Ok((_, value)) = &reply {
-                self.values.0.lock().learn(id.0, id.1, value.clone(), now);
-            }
-            waiting.into_iter().for_each(|read| read.reply.send(reply.clone()));
-        }
     }
 }
 

@@ -13,7 +13,7 @@
 //! | `other_site` | what is known of the other site, if there is one |
 //! | `locations` | the cache of the shard map |
 //! | `read_queue` | the reads that are ready to be sent, each a `request` with its `reply` |
-//! | `hot_values` | the values of keys that are read again and again |
+//! | `hot_values` | the values of keys that are read again and again. `hot_reads` finds those, for `dispatch` |
 //! | `departures` | the commits that wait for the next round of read versions |
 //! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
 //! | `commits` | the commits in doubt |
@@ -30,6 +30,7 @@ mod dispatch;
 mod early_reads;
 mod gathering;
 mod hedge;
+mod hot_reads;
 mod hot_values;
 mod links;
 mod locations;
