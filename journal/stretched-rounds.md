@@ -2,6 +2,7 @@
 
 **As it stands:** a proxy's rounds are at least 32 µs apart for each commit that it has under way, up to 2 ms. It names that interval with every read version, and a busy client keeps it too.
 The C library's network thread then lingers for half of it.
+In memory that spares the servers and the clients about a quarter of a save's cost, for 2 to 3 ms. **Beyond memory the targets are missed:** at 18,000 a second a save costs 467 and 317 µs and 26.9 kB, and its p99 is 6 s.
 
 ## The problem
 
@@ -56,6 +57,24 @@ Holding commits for the client's round costs a millisecond for nothing that we c
 | **A proxy's commits under way** | Chosen. Longer rounds add to that number, but at 18,000 a second only by a third of a commit for each, so it settles. A slow disk or a far log raises it too, and 2 ms then matters little |
 
 A client stretches only by 0.3 ms for each transaction of its last round, so a light one does not wait for company that never comes.
+
+## As it landed
+
+[The results](../docs/results.md#on-one-host) have 978ecb93, which also has the one admission rule. Its rounds were not measured by themselves. At 18,000 a second in memory it took 319 to 396 µs of the servers and 290 to 318 of the clients, which is more than the fixed intervals above. We have not looked at how far its rounds stretched.
+Beyond memory, at 18,000 a second, the typical second's p99 was 36 ms in the first half minute, 236 in the second, and over 4 s from the sixth. At 12,000 it was 22 to 39 ms, with stalls of about 600 ms in seven half minutes of eight. We have not traced those, nor measured the disk's own limit.
+
+`ledgerline-bench quillbox --nodes N --data 150MB --rate 2000,15000,30000`, with steps of 4 to 6 s. The first two columns took turns on one host. The third ran on another, whose costs at 2,000 a second, where nothing stretches, were 7% higher on sixteen nodes. Each cell has a save's median in ms, and the servers' µs.
+
+| nodes | saves a second | eca5f8b1 | 39cbf9ce | 978ecb93 |
+|---|---|---|---|---|
+| 16 | 2,000 | 5.8 / 5.9 / 5.9; 2,274 / 2,244 / 2,190 | 5.9 / 5.7 / 5.8; 2,129 / 2,086 / 2,148 | 6.3 / 5.9 / 5.8; 2,459 / 2,267 / 2,218 |
+| 16 | 15,000 | 9.3 / 9.5 / 9.3; 511 / 502 / 488 | 8.5 / 8.5 / 8.8; 467 / 471 / 479 | 11.6 / 11.5 / 10.5; 403 / 352 / 342 |
+| 16 | 30,000 | 14.6 / 19.3 / 14.8; 336 / 312 / 320 | **13.8 / 27.1 / 97.0**; 298 / 298 / 303 | **137 / 22.5 / 17.4**; 330 / 285 / 274 |
+| 5 | 2,000 | 5.7 / 5.9 / 5.8; 1,555 / 1,630 / 1,579 | 5.7 / 5.8 / 6.1; 1,516 / 1,581 / 1,612 | 6.1 / 5.9 / 5.8; 1,637 / 1,569 / 1,555 |
+| 5 | 15,000 | 8.4 / 8.6 / 8.6; 354 / 351 / 356 | 8.1 / 8.0 / 9.1; 330 / 337 / 350 | 12.2 / 11.6 / 11.2; 306 / 293 / 283 |
+| 5 | done of 30,000 | 26,956 / 26,447 / 26,465 | 26,588 / 27,772 / 24,668 | **21,470 / 25,066 / 24,548** |
+
+So [the 12% that five saturated nodes had lost](check-first.md#what-it-costs-a-small-cluster) did not show at 39cbf9ce. Prefetching has taken reads off the front's thread since, which may be why. Whether the last cell is the host's doing, the rounds' or admission's is not known.
 
 ## In a wide cluster
 
