@@ -41,6 +41,24 @@ Once a key is sold out, the client refuses at its read version, and the pipeline
   The proxy knew over a kilobyte of them only as one span, and took all the writes of a client that had sorted its ranges for such. It now searches those, and cuts a tenant's span to its rights.
   An independent attack then showed both remaining gaps on real processes. Adds beyond a commit's 1,000 keys missed such writes, and took a stock of 0 to -1. And a hundred of them starved every key between. Now all of such a commit's reads meet them, and a span stands only for over 16 KiB.
 
+## What it reaches
+
+`ledgerline-bench bounded --rate 60000 --length 5s --warm-up 2s` at 978ecb93: 16 nodes on 16 cores of a quiet VM with 32 AMD EPYC threads, 1 ms apart. It ran once, and every audit passed. We have no profile, and have not looked for the top rate.
+
+| case | through | a second | p50; p99, ms | attempts each |
+|---|---|---|---|---|
+| plenty left | C | 60,034 | 11.6; 15.5 | 1.00 |
+| | Rust | 59,869 | 9.5; 13.5 | 1.00 |
+| at the bound: gives | C | 19,906 | 11.7; 20.4 | |
+| takes | | 19,906 | 11.8; **25.6** | 1.03 |
+| refusals | | 20,112 | 7.7; **27.5** | 1.13 |
+| gives | Rust | 20,032 | 9.3; 12.5 | |
+| takes | | 20,037 | 9.4; 20.8 | 1.04 |
+| refusals | | 19,847 | 6.8; **25.2** | 1.16 |
+
+The case "selling out" had the figures of "plenty", since the run ended before its stock did.
+**At the bound, p99 is just over 25 ms.** Some takes there meet a conflict and make a second attempt, which is the likely cause. The referee could judge those once their batch has ended, and so refuse more of them at once.
+
 ## Limits
 
 - No turn keeps out writes with no conflict range. A steady stream of them to its key, or of bulk loads around it, starves a bounded add.
