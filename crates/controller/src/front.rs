@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::{
     ClusterState, Generation, Process, ResolverPartition, status::NodeClass,
 };
-use ledgerline_runtime::provoke;
+use ledgerline_runtime::{Instant, provoke};
 
 use super::{
     placement::in_new_ranges,
@@ -24,6 +24,8 @@ const LOPSIDED: f32 = 1.3;
 const EXCESS_LOAD_MAX: f32 = 0.15;
 /// A resolver with less load delays nobody. Ranges that were cut to fit a light load would suit the next heavy one badly.
 const RECUT_LOAD_MIN: f32 = 0.5;
+/// A new load need not settle first if all other resolvers have at most this part of one's.
+const IDLE_DIVISOR: f32 = 4.0;
 /// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
 const PROVOKED_ONE_IN: usize = 8;
 const PROVOKED_COUNT_MAX: usize = 3;
@@ -70,8 +72,9 @@ impl Controller {
                 self.best_first(shape::spares(roster, cluster_state), roster, cluster_state).len();
             wanted.resolvers = wanted.resolvers.min(present.resolvers + spares);
         }
-        let is_recut =
-            wanted.resolvers != present.resolvers || is_lopsided(roster, resolvers) || is_provoked;
+        let is_recut = wanted.resolvers != present.resolvers
+            || is_lopsided(roster, resolvers, runtime.now())
+            || is_provoked;
         if wanted == present && !is_recut {
             return has_rested
                 .then(|| self.with_quicker_resolvers(roster, cluster_state, generation));
@@ -160,7 +163,14 @@ fn resized(
 }
 
 /// Whether a resolver is busy with far more than its share, and other ranges would do better.
-fn is_lopsided(roster: &Roster, resolvers: &[ResolverPartition]) -> bool {
+fn is_lopsided(roster: &Roster, resolvers: &[ResolverPartition], now: Instant) -> bool {
+    let members = resolvers.iter().filter_map(|it| roster.get(&it.process.address));
+    let busy = Vec::from_iter(members.map(|it| it.report.busy));
+    let busiest = busy.iter().copied().fold(0.0, f32::max);
+    let is_alone = busy.iter().filter(|it| **it > busiest / IDLE_DIVISOR).count() == 1;
+    if !roster.key_load.is_settled(now) && !is_alone {
+        return false;
+    }
     let Some(better) = roster.key_load.cut(resolvers.len()) else { return false };
     let fair = roster.key_load.shares(&better).into_iter().fold(0.0, f32::max);
     let begins = Vec::from_iter(resolvers.iter().map(|it| it.begin.clone()));

@@ -13,12 +13,17 @@ use ledgerline_runtime::Instant;
 const HALF_LIFE: Duration = Duration::from_secs(4);
 /// At twice as many, neighbours are merged.
 const SAMPLES: usize = 1024;
+/// Resolvers report once a second, each at its own time. So when a report has this many times the work that was known,
+/// the others' are yet to come, and their first ones cover unequal parts of the new load.
+const SURGE: f64 = 3.0;
+const SETTLING: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct KeyLoad {
     /// In order, each with the work that it stands for.
     samples: Vec<(Key, f64)>,
     as_of: Instant,
+    settled_at: Instant,
 }
 
 impl KeyLoad {
@@ -31,6 +36,9 @@ impl KeyLoad {
         let age = now - std::mem::replace(&mut self.as_of, now);
         let fading = 0.5f64.powf(age.div_duration_f64(HALF_LIFE));
         self.samples.iter_mut().for_each(|(_, weight)| *weight *= fading);
+        if report.ranges_per_second as f64 > SURGE * self.total() {
+            self.settled_at = now + SETTLING;
+        }
         let weight = report.ranges_per_second as f64 / report.quantiles.len() as f64;
         self.samples.extend(keys.map(|key| (key.clone(), weight)));
         self.samples.sort_by(|a, b| a.0.cmp(&b.0));
@@ -42,6 +50,11 @@ impl KeyLoad {
                 fits
             });
         }
+    }
+
+    /// Whether every resolver has had time to report the present load.
+    pub fn is_settled(&self, now: Instant) -> bool {
+        now >= self.settled_at
     }
 
     fn total(&self) -> f64 {
@@ -86,6 +99,21 @@ mod tests {
 
     fn heaviest(load: &KeyLoad, begins: &[Key]) -> f32 {
         load.shares(begins).into_iter().fold(0.0, f32::max) * begins.len() as f32
+    }
+
+    #[test]
+    fn an_even_load_that_begins_never_looks_uneven_once_it_is_settled() {
+        let (mut load, begins) = (KeyLoad::default(), (0..12u32).map(|part| part * 1000));
+        let begins = Vec::from_iter(begins.map(|key| Key::from(key.to_be_bytes().to_vec())));
+        let mut looks = Vec::new();
+        for twelfths in 1..=72 {
+            let (part, now) = (twelfths % 12, Instant(Duration::from_secs(twelfths.into()) / 12));
+            let rate = 10_000 * u64::from(twelfths.min(12));
+            load.add(&report(part * 1000..(part + 1) * 1000, rate, 0), now);
+            looks.push((load.is_settled(now), heaviest(&load, &begins) < 1.3));
+        }
+        assert_eq!((looks[0], looks[71]), ((false, false), (true, true)));
+        assert!(!looks.contains(&(true, false)));
     }
 
     #[test]
