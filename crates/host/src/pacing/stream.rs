@@ -37,9 +37,9 @@ pub fn interval(servers: usize, teams: usize, cores: Option<u32>, load_percent: 
 }
 
 /// How long after a version is given out nearly all servers have it. Logs hear of it a `round` later, and a busy one
-/// may take twice as long over each step.
+/// may take three times as long over each step.
 pub fn lag(interval: Duration, round: Duration) -> Duration {
-    if interval.is_zero() { Duration::ZERO } else { 2 * (interval + round) }
+    if interval.is_zero() { Duration::ZERO } else { 3 * (interval + round) }
 }
 
 /// A number that every log derives alike for one subscriber, and that spreads subscribers over the interval.
