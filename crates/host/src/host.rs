@@ -63,6 +63,8 @@ pub struct Host {
     pub stalls: Cell<Stalls>,
     /// How busy the event loop has lately been, from 0 to 1.
     pub busy: Cell<f32>,
+    /// If not, the node is kept for the pipeline and has had no shards since it started, so the engine's cache is empty.
+    pub has_had_storage: Cell<bool>,
     /// The longest of the last few seconds.
     pub present_stall: Cell<Duration>,
     /// The least failure timeout by which this node may judge another. A node that keeps being late itself

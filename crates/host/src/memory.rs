@@ -2,7 +2,8 @@
 //!
 //! Any node may come to host every role, so the [`Share`]s add up to what the roles have, and each
 //! owner bounds its own use. The engine's cache borrows from the [shares of absent roles](idle_shares), since
-//! it can give them back. `docs/memory.md` explains it for operators.
+//! it can give them back. A log borrows that cache's share on a node that holds no shards.
+//! `docs/memory.md` explains it for operators.
 
 use ledgerline_protocol::{Address, ClusterState, Process};
 

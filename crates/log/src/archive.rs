@@ -3,10 +3,10 @@
 //! While a storage server is down, these pile up by the thousand every second. An index entry for
 //! each would outgrow any budget, so there is one for each *span*: a megabyte of one segment, which
 //! is read whole. That is also what a subscriber that is catching up wants. Hundreds may want it at
-//! once, and they share one read.
+//! once, and they share one read. With memory to spare, so do readers that are seconds apart.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
     rc::Rc,
@@ -35,6 +35,10 @@ pub struct Archive {
     spans: RefCell<BTreeMap<BatchNumber, Span>>,
     /// The spans that were wanted last, newest first.
     kept: RefCell<VecDeque<Kept>>,
+    /// For more spans than those of a moment.
+    pub spare_bytes: Cell<usize>,
+    /// Since the last [`Self::forget_through`].
+    has_been_read: Cell<bool>,
 }
 
 struct Kept {
@@ -63,7 +67,8 @@ struct Span {
 
 impl Archive {
     pub fn new(generation: GenerationId) -> Self {
-        Self { generation, spans: RefCell::default(), kept: RefCell::default() }
+        let (spans, kept, spare_bytes, has_been_read) = Default::default();
+        Self { generation, spans, kept, spare_bytes, has_been_read }
     }
 
     /// The lowest number that may be added.
@@ -89,7 +94,10 @@ impl Archive {
             oldest.first = oldest.first.max(number.next());
         }
         // The log has a stripe for each generation, and most are never read again.
-        self.kept.borrow_mut().retain(|it| *it.numbers.end() > number && it.is_awaited());
+        let is_in_use = self.has_been_read.take() && self.spare_bytes.get() > 0;
+        self.kept
+            .borrow_mut()
+            .retain(|it| *it.numbers.end() > number && (is_in_use || it.is_awaited()));
     }
 
     pub fn kept_bytes(&self) -> usize {
@@ -118,6 +126,7 @@ impl Archive {
     fn reading(&self, number: BatchNumber) -> Option<Reading> {
         let (spans, mut kept) = (self.spans.borrow(), self.kept.borrow_mut());
         let (&last, span) = spans.range(number..).next().filter(|(_, of)| of.first <= number)?;
+        self.has_been_read.set(true);
         if let Some(found) = kept.iter().find(|it| it.numbers.contains(&number)) {
             return Some(found.reading.clone());
         }
@@ -129,6 +138,7 @@ impl Archive {
             it.is_awaited() || {
                 (spans, bytes) = (spans + 1, bytes + it.bytes);
                 spans <= KEPT_SPANS_MAX && bytes <= KEPT_BYTES_MAX
+                    || bytes <= self.spare_bytes.get()
             }
         });
         Some(reading)

@@ -13,6 +13,8 @@ use super::Log;
 const BYTES_MAX: usize = 4 << 30;
 /// The ids of batches that have left the cache get up to this part of the log's share.
 const IDS_DIVISOR: usize = 8;
+/// Of what storage lends, indexes get this part, and so do batches that have been read back.
+const SHARING_DIVISOR: usize = 8;
 /// What a cached batch costs beyond its mutations and ids.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -36,6 +38,17 @@ impl BatchCache {
 }
 
 impl Log {
+    fn borrowed_bytes(&self) -> usize {
+        if self.host.has_had_storage.get() { 0 } else { self.host.settings.memory(Share::Cache) }
+    }
+
+    pub(super) fn lend_to_replicas(&self) {
+        let replicas = self.replicas.borrow();
+        let wanted = replicas.values().filter(|it| it.filter.has_many_readers()).count();
+        let each = self.borrowed_bytes() / SHARING_DIVISOR / wanted.max(1);
+        replicas.values().for_each(|replica| replica.lend(each));
+    }
+
     /// Lets go of the batches that are trimmed or do not fit, unless their replica must keep them.
     pub(super) fn shrink_cache(&self) {
         let settings = &self.host.settings;
@@ -44,7 +57,9 @@ impl Log {
         // Only the last run that was begun can pass half of the share. It counts among the node's few large transactions.
         let kept = self.unsent_runs.bytes.get().min(share / 2);
         let mut ids = self.recent_ids.borrow_mut();
-        let bytes_max = BYTES_MAX.min((share - staged - kept).saturating_sub(ids.bytes()));
+        let borrowed = self.borrowed_bytes() / SHARING_DIVISOR * (SHARING_DIVISOR - 2);
+        let bytes_max =
+            BYTES_MAX.min((share + borrowed - staged - kept).saturating_sub(ids.bytes()));
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];

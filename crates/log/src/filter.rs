@@ -4,10 +4,13 @@
 //! commit cost more with every server added. A batch that many subscribers want is therefore sorted
 //! by key, once. Each subscriber's ranges and the sorted keys then leap over each other, and the
 //! mutations of other servers are never looked at.
+//!
+//! A backup's workers are as many, and may be seconds behind and apart. So a log that has memory to spare keeps
+//! the indexes until their batches are trimmed.
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::{Range, RangeInclusive},
 };
 
@@ -26,12 +29,25 @@ const BATCHES_REMEMBERED: RangeInclusive<usize> = 8..=64;
 /// Sorting more would hold up the node's thread. Other tasks get in between two subscribers' reads.
 const SORTED_MUTATIONS_MAX: usize = 40_000;
 
+/// What remembering a batch takes, beside its index.
+const OVERHEAD_BYTES: usize = 128;
+
 #[derive(Default)]
 pub struct MutationFilter {
-    recent: RefCell<BTreeMap<BatchNumber, Recent>>,
-    /// How many subscribers read the last batch to be forgotten, which is the best guess for the
-    /// next.
+    remembered: RefCell<Remembered>,
+    /// The most subscribers that have read one of the last batches, which is the best guess for the next.
     readers_expected: Cell<u32>,
+    /// For more batches than the subscribers that keep up need.
+    pub spare_bytes: Cell<usize>,
+}
+
+#[derive(Default)]
+struct Remembered {
+    batches: BTreeMap<BatchNumber, Recent>,
+    /// In which they were first read.
+    order: VecDeque<BatchNumber>,
+    /// The mutations in all indexes.
+    sorted: usize,
 }
 
 #[derive(Default)]
@@ -45,22 +61,18 @@ struct Index {
     /// The key and the whole of each mutation that touches one key, in key order.
     points: Vec<(Range<usize>, Range<usize>)>,
     /// Range clears are rare, and every subscriber looks at them all.
-    clears: Vec<(Mutations, Range<usize>)>,
+    clears: Vec<Range<usize>>,
 }
 
 impl MutationFilter {
     /// The mutations that touch `ranges`, in their order.
     pub fn select(&self, batch: &Batch, ranges: &RangeList) -> Mutations {
         let Batch { batch_id, mutations, .. } = batch;
-        let mut recent = self.recent.borrow_mut();
-        while !recent.contains_key(&batch_id.number) && is_full(&recent) {
-            let oldest = recent.first_entry().expect("there are several");
-            if batch_id.number < *oldest.key() {
-                return read_through(mutations, ranges);
-            }
-            self.readers_expected.set(oldest.remove().readers);
+        let (remembered, number) = (&mut *self.remembered.borrow_mut(), batch_id.number);
+        if !remembered.batches.contains_key(&number) && !self.make_room(remembered, number) {
+            return read_through(mutations, ranges);
         }
-        let Recent { readers, index } = recent.entry(batch_id.number).or_default();
+        let Recent { readers, index } = remembered.batches.entry(number).or_default();
         *readers += 1;
         if self.readers_expected.get().max(*readers) < READERS_WORTH_A_SORT
             && !provoke("log: sorted a batch for few subscribers")
@@ -71,15 +83,59 @@ impl MutationFilter {
         if index.is_none() && is_huge() {
             return read_through(mutations, ranges);
         }
-        index.get_or_insert_with(|| Index::of(mutations)).select(mutations, ranges)
+        let sort = || {
+            let index = Index::of(mutations);
+            remembered.sorted += index.len();
+            index
+        };
+        index.get_or_insert_with(sort).select(mutations, ranges)
+    }
+
+    /// Returns whether the batch is to be remembered.
+    fn make_room(&self, remembered: &mut Remembered, number: BatchNumber) -> bool {
+        let spare_bytes = self.spare_bytes.get();
+        let is_oldest = remembered.batches.keys().next().is_some_and(|first| number < *first);
+        if spare_bytes == 0 && is_oldest && remembered.is_full(0) {
+            return false;
+        }
+        if remembered.batches.len() >= *BATCHES_REMEMBERED.start() {
+            let newest = remembered.batches.values().rev().take(*BATCHES_REMEMBERED.end());
+            self.readers_expected.set(newest.map(|it| it.readers).max().unwrap_or_default());
+        }
+        while remembered.is_full(spare_bytes) {
+            let first = remembered.order.pop_front().expect("there are several");
+            remembered.remove(first);
+        }
+        remembered.order.push_back(number);
+        true
+    }
+
+    pub fn has_many_readers(&self) -> bool {
+        self.readers_expected.get() >= READERS_WORTH_A_SORT
+    }
+
+    pub fn forget_through(&self, last: BatchNumber) {
+        let remembered = &mut *self.remembered.borrow_mut();
+        remembered.order.retain(|number| *number > last);
+        while let Some(&first) = remembered.batches.keys().next().filter(|first| **first <= last) {
+            remembered.remove(first);
+        }
     }
 }
 
-fn is_full(recent: &BTreeMap<BatchNumber, Recent>) -> bool {
-    let sorted = recent.values().flat_map(|it| &it.index).map(|index| index.points.len());
-    recent.len() >= *BATCHES_REMEMBERED.end()
-        || recent.len() >= *BATCHES_REMEMBERED.start()
-            && sorted.sum::<usize>() > SORTED_MUTATIONS_MAX
+impl Remembered {
+    fn is_full(&self, spare_bytes: usize) -> bool {
+        let count = self.batches.len();
+        let bytes = count * OVERHEAD_BYTES + self.sorted * size_of::<[Range<usize>; 2]>();
+        bytes >= spare_bytes
+            && (count >= *BATCHES_REMEMBERED.end()
+                || count >= *BATCHES_REMEMBERED.start() && self.sorted > SORTED_MUTATIONS_MAX)
+    }
+
+    fn remove(&mut self, number: BatchNumber) {
+        let index = self.batches.remove(&number).and_then(|it| it.index);
+        self.sorted -= index.map_or(0, |it| it.len());
+    }
 }
 
 impl Index {
@@ -89,13 +145,18 @@ impl Index {
         for (mutation, place) in mutations.placed() {
             let key_end = place.end - mutation.operand.len();
             match mutation.kind {
-                MutationKind::ClearRange => clears.push((mutations.picked([place.clone()]), place)),
+                MutationKind::ClearRange => clears.push(place),
                 _ => points.push((key_end - mutation.key.len()..key_end, place)),
             }
         }
         let packed = &mutations.packed()[..];
         points.sort_by_key(|(key, _)| &packed[key.clone()]);
+        points.shrink_to_fit();
         Self { points, clears }
+    }
+
+    fn len(&self) -> usize {
+        self.points.len() + self.clears.len()
     }
 
     fn select(&self, mutations: &Mutations, ranges: &RangeList) -> Mutations {
@@ -109,7 +170,8 @@ impl Index {
             places.extend(points[..inside].iter().map(|(_, place)| place.clone()));
             (points, at) = (&points[inside..], at + 1);
         }
-        for (clear, place) in &self.clears {
+        for place in &self.clears {
+            let clear = mutations.slice(place.clone());
             if clear.iter().any(|clear| touches(&clear, ranges, &mut 0)) {
                 places.push(place.clone());
             }
@@ -164,13 +226,41 @@ fn touches(mutation: &Mutation<'_>, ranges: &RangeList, at: &mut usize) -> bool 
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::KeyRange;
+    use ledgerline_protocol::{BatchId, KeyRange};
     use proptest::{collection, prelude::*};
 
     use super::*;
 
     fn key() -> impl Strategy<Value = Vec<u8>> {
         collection::vec(0..4u8, 0..4)
+    }
+
+    #[test]
+    fn indexes_are_kept_for_late_subscribers_within_the_spare_memory() {
+        let keys = Vec::from_iter((0..1000u16).map(u16::to_be_bytes));
+        let sets = keys.iter().map(|key| Mutation::new(MutationKind::Set, key, b""));
+        let (mutations, ranges) = (sets.collect::<Mutations>(), RangeList::default());
+        let kept_with = |spare_bytes| {
+            let filter = MutationFilter::default();
+            filter.spare_bytes.set(spare_bytes);
+            // Then from the start again, as a backup's workers that have fallen behind.
+            for number in (0..300).chain(0..20).map(BatchNumber) {
+                let (batch_id, mutations) =
+                    (BatchId { number, ..BatchId::ORIGIN }, mutations.clone());
+                let batch =
+                    Batch { batch_id, commits: Vec::new(), mutations, chunked_commit: None };
+                (0..10).for_each(|_| drop(filter.select(&batch, &ranges)));
+            }
+            let has_old = filter.remembered.borrow().batches.contains_key(&BatchNumber(10));
+            let sorted = filter.remembered.borrow().sorted;
+            filter.forget_through(BatchNumber(300));
+            assert_eq!(filter.remembered.borrow().sorted, 0);
+            (has_old, sorted)
+        };
+        assert_eq!(
+            [0, 3_200_000, 32_000_000].map(kept_with),
+            [(false, 41_000), (true, 100_000), (true, 300_000)]
+        );
     }
 
     proptest! {

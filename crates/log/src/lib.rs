@@ -462,6 +462,7 @@ impl Log {
             self.writes_ended.set(self.writes_begun.get());
             if runtime.now() - last_upkeep >= UPKEEP_INTERVAL {
                 last_upkeep = runtime.now();
+                self.lend_to_replicas();
                 self.trim(&mut store);
             }
             self.shrink_cache();

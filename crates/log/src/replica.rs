@@ -199,7 +199,15 @@ impl Replica {
         let mut batches = self.batches.borrow_mut();
         *batches = batches.split_off(&number.next());
         self.archive.forget_through(number);
+        self.filter.forget_through(number);
         self.coverage.borrow_mut().forget_through(number);
+    }
+
+    /// Lets many subscribers that are behind share the work of reading and of sorting, with so many `bytes` for each.
+    pub fn lend(&self, bytes: usize) {
+        let bytes = if self.filter.has_many_readers() { bytes } else { 0 };
+        self.filter.spare_bytes.set(bytes);
+        self.archive.spare_bytes.set(bytes);
     }
 
     /// Of the archived batches that are in memory again.

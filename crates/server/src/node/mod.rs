@@ -236,6 +236,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         halt: Default::default(),
         stalls: Cell::default(),
         busy: Cell::default(),
+        has_had_storage: Cell::default(),
         present_stall: Cell::default(),
         link_narrow_until: Cell::default(),
         lateness: Cell::default(),

@@ -18,6 +18,7 @@ impl Node {
                 || !report.set_aside.is_empty()
                 || !report.unknown_folders.is_empty()
         });
+        self.host.has_had_storage.update(|has_had| has_had || storage.is_some());
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
         let ordinal = self.host.cluster_state().map(|it| it.ordinal());
         let noted = self.bookmark.filter(|it| Some(it.1) == ordinal).map(|(batch, _)| batch);
