@@ -112,6 +112,7 @@ impl MutationFilter {
 
     pub fn has_many_readers(&self) -> bool {
         self.readers_expected.get() >= READERS_WORTH_A_SORT
+            || provoke("log: lent memory for few subscribers")
     }
 
     pub fn forget_through(&self, last: BatchNumber) {
