@@ -38,8 +38,11 @@ impl BatchCache {
 }
 
 impl Log {
+    /// A few subscribers can be served from the disk.
     fn borrowed_bytes(&self) -> usize {
-        if self.host.has_had_storage.get() { 0 } else { self.host.settings.memory(Share::Cache) }
+        let is_needed = || self.replicas.borrow().values().any(|it| it.filter.has_many_readers());
+        let borrows = !self.host.has_had_storage.get() && is_needed();
+        if borrows { self.host.settings.memory(Share::Cache) } else { 0 }
     }
 
     pub(super) fn lend_to_replicas(&self) {
