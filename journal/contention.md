@@ -1,6 +1,6 @@
 # Contention that ends, and keys that everybody reads
 
-**As it stands:** a claim waits in one line at a time and holds nothing meanwhile. A turn brings its key's value. A client has the values of its read-hot keys proven, and does not read them. **The figures are the simulator's:** none of the targets has been measured on a quiet machine.
+**As it stands:** a claim waits in one line at a time and holds nothing meanwhile. A turn brings its key's value. A client has the values of its read-hot keys proven, and does not read them. **In the one run on real processes, wide transactions still did not recover** ([below](#on-real-processes)). No target has been measured on a quiet machine.
 [Hot ranges](hot-ranges.md) has the earlier history of turns.
 
 ## The lines sustained an overload
@@ -61,6 +61,22 @@ In the simulator, at a round trip of 1 ms, one key went from 261 to 354 commits 
 Two clients with 50 readers each, beside 20 writes a second: storage served 557 reads for 156,173. A get of any other key costs a hash and a counter more.
 
 **Wrong guess:** that any key which is read often is worth keeping. Where one transaction after another reads and writes a key, each try cost further reads, and a tenant's story lost a tenth of its rate. A key now needs two gets at one version.
+
+## On real processes
+
+Sixteen nodes 1 ms apart, through the C API, one short run each, on 32 cores with a load average of 50 from other work. The new build was from before the one admission rule, so it did not know the C library's timeouts.
+
+| | 39cbf9ce | new |
+|---|---|---|
+| one key, commits a second; with timeouts of 500 ms | 156; 119 | 241; **96** |
+| a queue's producers: refused; p99 in ms, and beside a snapshot reader | 250; 71, 21 | 0; 13, 11 |
+| reads a second of one value of 20 kB; others' p99 in ms | 171,000; 64 | 1,175,000; 12 |
+| the same of 100 bytes | 811,000; 20 | 1,101,000; 16 |
+| 10 of 10,000 rows, 6 to 9 s after a burst: commits a second, of 5,000; others' p99 | 250 to 1,481; 2,374 | **308 to 328**; 78 |
+| the same after a failover, of 6,000 | 300 to 694; 1,447 | **192 to 423**; 32 |
+
+So bystanders are spared, but the wide transactions are no better off, and the cause is not known. The story has a backlog of 5,000 and clients that cost nothing. This run may have had 30,000, whose claims pass the lines' memory,
+their lookups and the four seconds that a client waits. Each of those sends a claim back to try without a turn. Look there first, and at the clients' own processors.
 
 ## Left open
 
