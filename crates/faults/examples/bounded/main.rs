@@ -89,7 +89,14 @@ async fn body(tx: &Transaction, attempt: &Mutex<Attempt>) -> Result<(), Error> {
         let it = attempt.lock();
         (it.steps.clone(), it.id)
     };
-    let mut writes = false;
+    // First, since a proxy can tell nothing of the values that come before a versionstamped key.
+    if steps
+        .iter()
+        .any(|it| matches!(it, Step::Write { .. } | Step::Bounded { .. } | Step::Ballast(_)))
+    {
+        let key = [&b"bounded/r/"[..], &[0; 10], &10u32.to_le_bytes()].concat();
+        tx.set_versionstamped_key(key, format!("{} {}", id.0, id.1));
+    }
     for step in steps.iter() {
         match *step {
             Step::Write { ref write, conflicts } => {
@@ -109,24 +116,15 @@ async fn body(tx: &Transaction, attempt: &Mutex<Attempt>) -> Result<(), Error> {
             Step::Ballast(count) => {
                 (0..count as Key).for_each(|key| tx.set(name("z", key), [key as u8; 100_000]))
             }
-            Step::Pause(length) => {
-                sleep(Duration::from_millis(length)).await;
-                continue;
-            }
+            Step::Pause(length) => sleep(Duration::from_millis(length)).await,
             _ => {
                 let values = read(tx, step).await?;
                 let version = tx.read_version().await?.0;
                 let mut attempt = attempt.lock();
                 attempt.seen.extend(values);
                 attempt.read_version = Some(version);
-                continue;
             }
         }
-        writes = true;
-    }
-    if writes {
-        let key = [&b"bounded/r/"[..], &[0; 10], &10u32.to_le_bytes()].concat();
-        tx.set_versionstamped_key(key, format!("{} {}", id.0, id.1));
     }
     Ok(())
 }

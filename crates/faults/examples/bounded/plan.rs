@@ -99,7 +99,11 @@ pub fn draw(rng: &mut SmallRng) -> Vec<Step> {
         600..640 => some(rng, 4, anything, cold),
         640..642 => some(rng, 2, anything, popular),
         642..700 => [some(rng, 2, get, popular), some(rng, 2, write, cold)].concat(),
-        700..850 => some(rng, 2, get, popular),
+        700..740 => {
+            let key = mixed(rng) % STRIDE;
+            vec![get(rng, key), write(rng, key)]
+        }
+        740..850 => some(rng, 2, get, popular),
         _ => some(rng, 3, read, any),
     };
     match rng.random_range(0..4000) {
