@@ -8,6 +8,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [bare-store-is-not-refused](bare-store-is-not-refused.md) | A folder with only a store that cannot be opened was not refused | fixed |
 | [beats-excuse-endless-turns](beats-excuse-endless-turns.md) | A sequencer whose event loop ran only for moments could keep its role | fixed |
 | [blank-founder-outruns-its-volume](blank-founder-outruns-its-volume.md) | In a young cluster, a founder without its volume rebuilt the only current copy where the mount then hid it | partly fixed |
+| [bounds-of-many-keys](bounds-of-many-keys.md) | In a transaction with over 1,000 bounded adds, a write with no conflict range could take a key past its bound | fixed |
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead. Under a CPU quota it still can | partly fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
