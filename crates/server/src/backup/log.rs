@@ -3,11 +3,11 @@
 //! All parts end a file at the same batch, every two seconds of versions, which ends a *round*. The
 //! manifest takes only whole rounds. So it never has one part's commits without another's, and after
 //! any round the parts can be cut anew, or given to other nodes. After a surge, one part could take many seconds to
-//! finish a round. So that round is begun again with better parts.
+//! finish a round. So that round is begun again with better parts. A part that is late goes on at another node.
 
 use std::{cell::RefCell, collections::VecDeque, future::pending};
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use ledgerline_backup::{Result, manifest::LogFile, parts::cut_evenly};
 use ledgerline_protocol::{
     Key, KeyRange, Version,
@@ -35,6 +35,7 @@ const ROUNDS_MEASURED: usize = 3;
 /// The backup counts commits as lost once the logs have yielded nothing for this multiple of
 /// `replace_after`.
 const STALL_WAITS: u32 = 2;
+const PATIENCE_TICKS_MAX: u32 = 64;
 
 enum Interruption {
     /// The next commits are lost.
@@ -42,6 +43,13 @@ enum Interruption {
     Failed(Failure),
     /// The round is to be begun again, with these parts.
     Outgrown(Vec<KeyRange>),
+}
+
+struct Part<'a> {
+    range: &'a KeyRange,
+    task: Running<'a>,
+    /// How long its rounds may take beyond the others'.
+    patience_ticks: u32,
 }
 
 /// What one part has copied in one round.
@@ -87,25 +95,23 @@ impl Session<'_> {
         files_max: &mut usize,
     ) -> Result<Vec<KeyRange>, Interruption> {
         let mut after = self.manifest.borrow().logged_through.expect("the log has begun");
-        let round_versions = self.round_versions();
         let placement = if parts.len() == 1 { Placement::OwnNode } else { Placement::AnyNode };
-        let mut tasks = Vec::from_iter(parts.iter().map(|part| {
-            self.start_task(placement, |writer| Task::CopyLog {
-                writer,
-                range: part.clone(),
-                after,
-                round_versions,
-            })
+        let mut tasks = Vec::from_iter(parts.iter().map(|range| Part {
+            range,
+            task: self.start_part(placement, range, after),
+            patience_ticks: 1,
         }));
         let mut samples = VecDeque::new();
         loop {
             let begun = |_| RefCell::new(Round { through: after, ..Round::default() });
             let (rounds, most_files) = (Vec::from_iter(parts.iter().map(begun)), Signal::new(0));
-            let read = tasks
-                .iter_mut()
-                .zip(parts)
-                .zip(&rounds)
-                .map(|((task, range), round)| self.read_round(task, range, round, &most_files));
+            let unfinished = Signal::new(parts.len());
+            let read = tasks.iter_mut().zip(&rounds).map(async |(part, round)| {
+                let others = unfinished.wait_until(|left| 2 * left <= parts.len());
+                self.read_in_time(part, round, &most_files, others).await?;
+                unfinished.update(|left| *left -= 1);
+                Ok(())
+            });
             let outgrown = async {
                 let is_provoked =
                     *files_max == OUTGROWN_FILES && provoke("backup: took a part for outgrown");
@@ -144,6 +150,38 @@ impl Session<'_> {
                 return Ok(better);
             }
         }
+    }
+
+    fn start_part(&self, placement: Placement, range: &KeyRange, after: Version) -> Running<'_> {
+        let (range, round_versions) = (range.clone(), self.round_versions());
+        self.start_task(placement, |writer| Task::CopyLog { writer, range, after, round_versions })
+    }
+
+    /// The whole backup is as far behind as its slowest worker. So if the round has not ended soon after it has for half of
+    /// the `others`, another node takes over from the last file. Should the part itself be too large, that grows rare.
+    async fn read_in_time<'a>(
+        &'a self,
+        Part { range, task, patience_ticks }: &mut Part<'a>,
+        round: &RefCell<Round>,
+        most_files: &Signal<usize>,
+        others: impl Future<Output = ()>,
+    ) -> Result<(), Interruption> {
+        let late = async {
+            others.await;
+            if !provoke("backup: took a worker for late") {
+                self.backup.host.runtime.sleep(self.backup.tick() * *patience_ticks).await;
+            }
+            None
+        };
+        let read = race(self.read_round(task, range, round, most_files).map(Some), late).await;
+        if let Some(outcome) = read {
+            *patience_ticks = patience_ticks.div_ceil(2);
+            return outcome;
+        }
+        probe("backup: gave a late part to another node");
+        *patience_ticks = PATIENCE_TICKS_MAX.min(4 * *patience_ticks);
+        *task = self.start_part(Placement::AnyNode, range, round.borrow().through);
+        self.read_round(task, range, round, most_files).await
     }
 
     fn round_versions(&self) -> u64 {
