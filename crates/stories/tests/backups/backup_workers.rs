@@ -5,7 +5,7 @@ use ledgerline_backup::{
     restore::Moment,
 };
 
-use ledgerline_sim::scenario::Scenario;
+use ledgerline_sim::{scenario::Scenario, world::Link};
 use ledgerline_stories::{SECOND, restores::Site, stage, stage_and_count_probes};
 
 /// Files of 3 kB, so that a light load needs several parts.
@@ -43,6 +43,30 @@ fn a_surge_gets_its_workers_before_one_has_copied_a_whole_round() {
         assert_eq!(site.rows().await, rows);
     });
     assert!(probes.contains_key("backup: began a round again, with other parts"));
+}
+
+/// The slow one hears of everything late, and is never silent.
+#[test]
+fn a_slow_worker_hands_its_part_on_and_the_restore_is_exact() {
+    let probes = stage_and_count_probes(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_on(6, SECOND).await;
+        site.backed_up().await;
+        for _ in 0..3 {
+            site.work_for(2 * SECOND).await;
+            let (to, machines) = (site.another_than_the_leader().id, cluster.network.machines());
+            let others = machines.into_iter().filter(|from| *from != to);
+            let links = Vec::from_iter(others.map(|from| Link { from, to }));
+            cluster.network.slow_down(&links, SECOND / 2);
+            site.work_for(2 * SECOND).await;
+            cluster.network.speed_up(&links, SECOND / 2);
+        }
+        let (rows, version) = (site.rows().await, site.backed_up().await);
+        assert_eq!(site.catalog().await.windows().len(), 1);
+        site.restore(Moment::Version(version), true).await.unwrap();
+        assert_eq!(site.rows().await, rows);
+    });
+    assert!(probes.contains_key("backup: gave a late part to another node"));
 }
 
 /// A frozen worker wakes after its task has gone to another node, so both work on it.
