@@ -110,7 +110,7 @@ Hosts withheld 7 to 13% of the cores. **The skeleton took 31 to 33 ms,** with a 
 
 So half the machines hold half the peak with a backup, which stayed within 4.3 s, and have two fifths more to give. The intervals matter less than the hosts' noise.
 
-- **Nearly every early read waited at storage,** for 6 to 11 ms. Its version was the newest that the client knew, which reaches storage a round and a stream later. A busy client now reads at a version that is twice those older.
+- **Nearly every early read waited at storage,** for 6 to 11 ms. Its version was the newest that the client knew, which reaches storage a round and a stream later. A busy client now reads at a version that is three times those older.
   A program that reads what it has just written would lose all its proofs so. A client therefore goes back to the newest version for 2 s when most of them fail.
 - **Credit for early reads was half used up by those in flight.** It is doubled.
 - **A log's thread is not mostly the filter's,** as we had guessed. Of its 51% of a core, the kernel has 17, the filter about 8, copying 4, TLS 2.4 and assembly 2. Socket threads took it from 59% to 33%, and a proxy's from 56% to 25%.
@@ -123,4 +123,4 @@ So half the machines hold half the peak with a backup, which stayed within 4.3 s
 ## At full size again
 
 The question: on machines of 4 and 3 cores, with the changes above and one admission rule, does the peak hold for ten minutes, through faults, and with twice as much offered?
-Half the size has half the subscribers for each log, and half the proxies for the order team, and it was those that filled last time.
+Half the size has half the subscribers for each log, and half the proxies for the order team, and it was those that filled last time. [The table](where-the-time-goes.md#the-peak-at-first) has the answer.

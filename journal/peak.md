@@ -1,7 +1,7 @@
 # The peak with default settings
 
-**As it stands:** not held. Two runs on 120 storage machines did 235,000 and 215,000 of 250,000 saves a second, and never worked off the backlog of their start. Both held 150,000, at over 50 pings a save.
-Nothing was lost or wrong, through seven power cuts. A large cluster then kept a quarter of its roles, and got them all in a surge. It now [keeps them all](roles-in-place.md). [The capacity page](../docs/capacity.md#measured-on-120-storage-machines) has the machines and the main figures.
+**As it stands:** protocol 11 did not hold it. Two runs on 120 storage machines did 235,000 and 215,000 of 250,000 saves a second, and never worked off the backlog of their start. Both held 150,000, at over 50 pings a save.
+Nothing was lost or wrong, through seven power cuts. A large cluster then kept a quarter of its roles, and got them all in a surge. It now [keeps them all](roles-in-place.md). [A later pipeline holds the peak](where-the-time-goes.md).
 
 ## Questions for 120 machines
 
@@ -73,3 +73,32 @@ Two cuts were aimed at a sequencer and a resolver that had just become logs. We 
 
 With the resolver's early report, four of the stories of a large commit on nine machines with long queues failed. The one that we read had a log replaced as "far slower than its team". The three that we ran again pass without it.
 That change adds three wake-ups a second and no traffic, so it probably only drew other schedules, and **the fault is probably still there**. We have not traced it.
+
+## The machines and the main figures
+
+VMs with one node each: 120 for storage (2 cores) and 80 for the pipeline (3 cores), with 50 clients and 6 sinks for the backup (4 cores). Their network is a tunnel that takes more CPU than the nodes do, and their hosts differ by up to a factor of two.
+Each load began at its full rate ([the steps](../docs/benchmarks.md#on-separate-machines)). Every answer was checked, and every audit passed. Latencies are the median client's, and misses are in bold.
+
+Each column is one run. The second had two changes to pacing and to the resolvers' ranges that protocol 11 lacked, and the first lacked its changes to the backup and to routing.
+
+| | first run | second run | target |
+|---|---|---|---|
+| data; users | 20 GB; 308,000 | 50 GB; 769,000 | |
+| **250,000 saves a second offered,** for | 5 minutes | 15 minutes | 10 |
+| done | **235,000** | **215,000** | all |
+| save p50, nearly all of it backlog | **10 s** | **60 s** | 12 pings |
+| recoveries with no fault or surge | **1** | **24** | |
+| the backup | **had a gap** | 3 s behind, at most 12 | |
+| over 80 and 125 s without a recovery: saves; reads a second | 245,000; 3.1 million | 250,000; 2.8 million | |
+| saves for each server CPU-second then | 2,590 | 2,640 | 2,060 |
+| **150,000 offered,** for 95 and 100 s | all done | all done | |
+| the start's backlog lasted | 12 s | 39 s | |
+| save p50 and p99 in a typical second after that, ms | **123**, 222 | **124**, 227 | 12 and 10 pings |
+| a ping's p50 and p99 then | 2.4, 24 | 2.2, 24 | |
+| an idle ping's p50 | 2.3 | 2.2 | |
+| saves for each server CPU-second | **1,970** | **1,980** | 2,060 |
+
+At the peak a storage node takes 0.51 of a core, a log 0.47, a proxy 0.52, a resolver 0.39 and the sequencer 0.59.
+
+**Power cuts.** During the second run's peak, machines lost power without warning: the sequencer's, a proxy's, three logs', a storage server's, and a proxy's with a storage server's. Nothing was lost.
+Every client committed in every second, but after a pipeline machine the rate was about half for five seconds. Over the whole run, its start included, the median client's longest gap was **1.2 s**, and the worst's **2.7 s**.

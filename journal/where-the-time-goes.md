@@ -1,7 +1,7 @@
 # Where the time goes at full size
 
-**As it stands:** the peak of 250,000 saves a second is not held. eca5f8b1 held 150,000, and its machines mostly waited for the sequencer's network and the slowest resolver.
-[With the order team](#with-the-order-team), on much noisier hosts, 144,000 were held and at most 161,000 done. The machines still have a third of their time to spare, and admission holds the load back for the logs' threads.
+**As it stands:** [the peak of 250,000 saves a second is held](#the-peak-for-ten-minutes) for ten minutes, at 102 ms against the skeleton's 66 and a limit of 15. **The backup does not keep up with it,** because of its slowest workers.
+The machines have a third of their time to spare, and most of the rest is their network's tunnel. eca5f8b1 held 150,000, on machines with a core less.
 
 ## eca5f8b1
 
@@ -111,3 +111,87 @@ At a proxy a read version took 8 ms, and a commit 47. Of that, **21 went on thre
 5. The sequencer carries 57 bytes a save, mostly the filing of each batch by itself.
 
 The backup stayed within 9.2 s, and no shard moved in any step.
+
+## The peak, at first
+
+Two more runs had 256 VMs, with a core more for each node: 4 for the pipeline and 3 for storage. So they cannot say how much of the gain is the code's. The builds had fat LTO, in four units of code.
+The first had [one admission rule](one-admission-rule.md), [the changes after the run at half size](order-team.md#at-half-size-again-with-a-backup), and a temporary patch that set intervals where a row says so. Every answer was right, and the data was not audited. [Its figures](where-the-time-goes/peak-first.txt) are kept.
+
+| 250,000 offered | seconds | backup | done | save p50; p99, ms |
+|---|---|---|---|---|
+| after a pause | 22 | yes | 239,000 | 1,464; 3,658 |
+| streams of 12 ms | 9 | far behind | all | 116; 257 |
+| after a pause | 11 | no | all | 778; 2,474 |
+| rounds of 3 ms, streams of 10 | 7 | no | all | 59; 143 |
+| early reads 35 ms back, and other intervals | 7 | no | all | 52; 133 |
+| after half that load | 18 | just begun | all | 57; 151 |
+
+So the pipeline had the rate, and did 300,000 to 400,000 a second while it worked off a backlog. Two things stood in the way, and we gave the machines back to fix them.
+
+**A load that began had the resolvers' ranges cut for one resolver's keys.** After a pause, the sample of keys had faded, and the first report to come was all of it. The rate halved for four seconds, and four cuts followed.
+We had blamed stragglers for this twice, and had first only raised the load at which a cut is made. The controller now waits three seconds after such a surge, unless all other resolvers are idle.
+
+**A backup that was eight seconds behind never caught up.** That was all that a log's cache held: 6% of the node's memory, beside storage's shares, which were idle. Beyond it, each of a log's 16 workers had every batch read, checked, assembled and scanned for itself.
+Logs' threads were full, and the backup copied 0.35 s in a second. Even within the cache, a worker that was behind the others had no index, and cost the log a scan of everything.
+
+| option | |
+|---|---|
+| When behind, give each worker other rounds in place of other keys | Each batch would be read once. But every part of a restore would then read all of those files. Not built |
+| **Borrow the idle share of the engine's cache,** for more batches, for their indexes, and for what has been read back | Chosen. The cache holds about 28 s. Loading the data at full speed had left the backup 90 s behind, and then left it under 3 s behind in the looks that we took. Their gains were not measured apart |
+
+## The peak, for ten minutes
+
+The build was 2d6a3a98 with the changes from 63c8a78a to c41d47cf, and no patch. It had default settings, TLS, a backup and 120 GB of data. The pipeline was 24 proxies, 12 resolvers, 8 teams and the order team.
+Each step ran once. Every answer was right, and **all 50 audits passed** after the last. [Every step's figures](where-the-time-goes/peak-held.txt) are kept.
+These hosts were slower than the first run's, and some lacked AVX-512. **The skeleton took 63, 66 and 109 ms** on them, with a p99 of 164, 207 and 260.
+
+| offered | seconds | done | save p50; p99, ms | recoveries |
+|---|---|---|---|---|
+| **250,000,** after 100 idle seconds | 600 | **249,841** | **102; 263** | none |
+| 175,000, with seven faults | 85 | all | 61; 455 | 4 |
+| 500,000 | 60 | 295,000 | a backlog | **2** |
+
+At the peak the limit is **15 ms**: 5.5 round trips at an idle ping of 2.2 ms, and a sync. The median is 1.54 times the skeleton's, and p99 1.27 times. The first second did 181,000, and p99 was 290 to 410 ms for the first seven.
+
+| a save, ms | half of the clients | 90% | the last | the slowest 1% of the median client |
+|---|---|---|---|---|
+| read version | 23 | 27 | 314 | 61 |
+| reads | 16 | 21 | 63 | 78 |
+| commit | 60 | 64 | 305 | 123 |
+| **a typical save** | **102** | 114 | 2,902 | |
+| the slowest 1% begin at | 263 | 1,195 | 15,458 | |
+| loading the data, s | 213 | 221 | 231 | |
+
+At a proxy a read version took 4.7 ms, and a commit 47. Of that, 22 went on three logs' word, 5 more on verdicts and the round, 3 on the sequencer's round, and 12 on the order team.
+
+| share of the machine | computing | sending: kernel and tunnel | withheld | idle | disk busy | event loop: median; busiest | packets a second | MB/s in; out |
+|---|---|---|---|---|---|---|---|---|
+| the sequencer | 8% | 36% | 4% | 52% | 0% | 52% | 32,000 | 3.9; 6.1 |
+| 4 order logs | 4% | 34% | 5% | 56% | 9% | 31%; 31% | 21,000 | 1.6; 2.2 |
+| 24 proxies | 10% | 41% | 4% | 45% | 0% | 64%; 67% | 20,000 | 44; 148 |
+| 12 resolvers | 14% | 25% | 4% | 56% | 0% | 55%; 60% | 8,400 | 24; 1.2 |
+| **32 logs** | 19% | 44% | 3% | 33% | 26% | **66%; 80%,** and 19% more waiting for a core | 16,000 | 103; 100 |
+| 120 storage | 17% | 40% | 4% | 40% | 11% | 50%; 60% | 11,000 | 29; 21 |
+| 50 clients | 32% | 38% | 6% | 25% | 0% | | 22,000 | 37; 25 |
+
+The sequencer's machine carried 39.5 bytes a save, the controller's traffic included. A save took 596 µs of the nodes' CPU. On the first run's hosts that was 490, and 420 at half size on others, so work for each save may still grow with the cluster.
+
+**Why the last were last.** The slowest client's host withheld 43% of its cores, and the next one's 25%, against a median of 4.
+
+**What stands in the way,** worst first:
+
+1. **The backup fell up to 145 s behind,** for an aim of 10. Its workers together did up to 1,300 MB/s, of the 720 needed, but a round ends with the slowest. At first one sink's host withheld 60% of its cores, as did some workers' hosts.
+   Workers that are apart then share nothing at the logs, which is why those are so busy, and saves slow. A part that is late now goes on at another node. **That has run only in the simulator.**
+2. **Twice the peak got two machines blamed,** for losing packets and for a broken link, and one proxy dismissed. Single seconds did as few as 116,000, and the last dozen 310,000 to 345,000.
+3. Reads still wait at storage, for 13 ms on average, although early ones are made further back.
+
+| fault, at 70% | what followed | the worst second: thousands of saves, of 175; p99, ms |
+|---|---|---|
+| A log killed | A recovery of 92 ms | 171; 403 |
+| A proxy frozen for 5 s | Dismissed | 172; 178 |
+| A resolver killed | Dismissed | 174; 158 |
+| A storage node frozen for 5 s, and another killed | | 173; 134 |
+| The sequencer killed, with the controller | A recovery of 248 ms, and one of 65 that placed roles better. The median client's longest gap was 444 ms | **87**; 1,420. p99 was back in the fifth second |
+| A proxy and a log killed at once | A recovery of 70 ms | 166; 425 |
+
+Those were kills of processes. Power was not cut.
