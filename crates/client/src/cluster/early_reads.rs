@@ -104,7 +104,7 @@ mod tests {
         let mut early = EarlyReads::new();
         early.on_committed(Version(1), Instant::default());
         assert_eq!(early_of_many(&mut early, 9), 100_000);
-        assert!(early_of_many(&mut early, 0) < 4_000);
+        assert!(early_of_many(&mut early, 0) < CREDIT_MAX / PRICE + 1_900);
         assert!(early_of_many(&mut early, 5) < 5_000);
         assert!(early_of_many(&mut early, 9) > 99_000);
     }

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     CommitId, ConflictRange, KEYSPACE_END, KeyRange, Mutations, SYSTEM_BEGIN, Trust, Version,
     messages::{
         control::Configure,
-        proxy::{Commit, Priority},
+        proxy::{Commit, CommitOutcome, Priority},
         resolver::{AwaitTurn, Turn},
     },
 };
@@ -818,9 +818,24 @@ fn assert_refusals_at_most(per_thousand: usize, written: [&'static str; 2]) {
         let (writes, pause) = (5760, SECOND / 200);
         let is_refused = async |number: u32| {
             cluster.sleep(SECOND + pause * number).await;
-            let transaction = writer.begin();
-            transaction.add_write_conflict_range(written[0], written[1]);
-            transaction.commit().await == Err(Error::Overloaded)
+            // By hand, since the client would send it again.
+            let [begin, end] = written.map(str::as_bytes);
+            let commit = Commit {
+                ordinal: state.ordinal(),
+                run: None,
+                priority: Priority::Normal,
+                holds_turn: false,
+                origin: None,
+                tag: None,
+                id: CommitId { client: 2, attempt: number.into() },
+                read_version: writer.begin().read_version().await.unwrap(),
+                reads: Default::default(),
+                writes: [ConflictRange::Span { begin, end }].into_iter().collect(),
+                mutations: Mutations::default(),
+                bounded_adds: Vec::new(),
+            };
+            let outcome = writer.rpc().call(&generation.proxies[0].address, &commit).await;
+            !matches!(outcome.unwrap(), CommitOutcome::Committed(_))
         };
         let measure = async {
             let outcomes = join_all((0..writes).map(is_refused)).await;

@@ -159,3 +159,10 @@ floods! {
 fn beside_bulky_commits() {
     (0..8).for_each(|later| check(seed() + later, Flood::Bulky, true));
 }
+
+/// Known issue: floods-lengthen-tenants-tails.
+#[test]
+#[should_panic(expected = "the tail has doubled")]
+fn the_tail_beside_long_conflict_ranges() {
+    (0..8).for_each(|later| check(seed() + later, Flood::LongRanges, true));
+}
