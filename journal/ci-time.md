@@ -31,6 +31,7 @@ That is 19 minutes of 32 cores, so no order of the jobs does much better. A muta
 | The stories use mimalloc, as `ledgerline-sim` did | 120 seeds of long queues took 80 s of CPU, for 94, when this was [first tried](unlanded-work.md) |
 | It keeps freed memory for the next seed | 120 such seeds spend 0.1 s in the kernel, for 3.2 s of 70 |
 | Clippy and rustdoc have a folder of their own, where `DOCS_RS` leaves out RocksDB's C++ | They, `cargo-deny` and the tests' tools no longer come before the build |
+| Nothing is built with debug information | A run took 17 minutes 27 s, for 20 minutes 30 s at an earlier commit with fewer tests and another mutant. It was not measured by itself |
 | Real-process binaries run side by side, and `costly_requests` apart from the other operations | The longest are `costly_requests`, 337 s, the bindings, 288 s, and the other operations, 203 s. They no longer add up |
 | A mutant gets a tenth of its seeds, and then the tests named most like it, until the first failure (`scripts/first-failure`) | Before, a mutant that only a story catches cost 3,000 seeds and every story |
 

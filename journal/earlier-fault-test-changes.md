@@ -1,6 +1,6 @@
-# Changes to fault tests, from eca5f8b1 to 05a162ac
+# Changes to fault tests, from eca5f8b1 to 39cbf9ce
 
-**As it stands:** the three that are marked weaker here have been restored, by d57fffa5, 5d091548 and d19cd20e. [The status](status.md) has the later changes.
+**As it stands:** those that are marked weaker here have been restored, two of them as known failures. [The status](status.md) has the later changes.
 
 A second reader read all of these, and ran none. † marks a change that was not in a commit of its own. The three restorations and the story of restarts with whole disks came after that reading.
 
@@ -33,3 +33,36 @@ A second reader read all of these, and ran none. † marks a change that was not
 | 35d9c65c †, 9ba0ad04 †, dc4160fd †, 2017af21 †, and mutants brought up to date † | The simulator keeps its memory, names a hung seed, and follows changed types and code. | As strict |
 | 53d09370, 10db4866, 91c85f33, 36f3fe74, 06903d77 | A sparse load, the last release's folders, contended seeds, stalls on real processes and a story of another boot are added. | Only adds |
 | 3603b530, 21183e1a, 36e163e5, 17cac287, 39e4d337, 3db35d4a, 93e365a0, e0fb036f, 87edd436, a7da129c, 8a8ddde9, c8a99639, 0953ab94, f71eb8cf, 2740a5b8, ba5e6eee, b89401cd, 6aa1841e, 58224fc5 and others, all † | New stories, tests and mutants come with their features and fixes. | Only adds |
+
+## After 05a162ac
+
+A second reader read the changes after 05a162ac, up to 99c93a7e, and ran none. † marks a change that was not in a commit of its own.
+
+| commit | change | verdict |
+|---|---|---|
+| 90b48a47 | In a crowd of 100 on one core, only the controller's event loop stalls for 600 ms of every 650, in place of its whole process. Its beats now go on. | **Weaker.** Nothing demands that a crowd keep a controller whose whole process waits for a core. d57cb348 then removed the core wait that met this, while promise S7 still cites the story. Play the pause again beside the stall, as a known failure until it passes, and narrow S7 meanwhile |
+| 2d638c0f † | The full check of the order team's model leaves restarts and two bad disks out of two cases, which were never seen to end. | **Weaker** in the full check only. Neither a payload ordered in parts, nor both teams going their own ways, meets a restart or a bad disk. Restore both in a size that ends, or on random histories |
+| be913954 | The mutants `run-revived-assigns` and `run-revived-ends-snapshots` also remove the proxy's new check of the run. | **Weaker in part.** Storage's two waits for its own controller stay in the code, but either could go unnoticed. Restore the single mutants, with a test in which the proxy's check does not help, or remove the waits |
+| 2253598f † | `failures_survivable` now counts snapshots, and the harness on real processes still goes by it. Only the simulator kept the old number. | **Weaker in part,** with `--snapshots`, which the suite's short run uses. The next fault waits until no snapshot lacks a copy, and from six machines `take-status-at-its-word` may destroy fewer. Have the harness go by the margin without snapshots. The one story that changed is stricter |
+| dc37d837 † | The planner's unit test of a hot range makes every server 90% busy, and bounds reads only from above. | **Weaker, by design,** and its message does not say so. No server need get 80% of the mean reads, and servers with time to spare need not share them. `assert_even` on the reads would restore the first. The two tests that moved with it keep their assertions |
+| d57fffa5 | The simulator and both harnesses confirm a start only after a disk has lost something. | Stricter, and restores a4031fa3. In the simulator a disk that was once damaged stays an excuse for the whole run, if status names it |
+| 5d091548, d19cd20e | A client must stop waiting for a dismissed proxy, whose mutant is back, and a model has the look that follows a fence. | Only adds. They restore b75a7664 and 0a82c24e |
+| 592a4334 | A forced recovery that was refused no longer counts as a mistake that was made. | Stricter |
+| b99f2e67 | One watch that is awaited replaces 300 that were never placed, and the lone holder of the map must read its disk. | Stricter, with the same time limits |
+| b57d1612 †, b78363b6 † | The planner must let no copy wait in an empty cluster, and must copy nothing, in place of under 1 MB, for a load that keeps jumping. | Stricter |
+| d700ec7c | The sequencer is paused for a third of a second, so that the two largest commits reach it together. | As strict, with the same sizes and assertions. Its failure timeout is five seconds, so the pause excuses nothing |
+| 1ef61685 | The story of payloads that are written once counts all of a log's segments, in place of the last. | As strict in load and bounds, and a second write can no longer hide in an earlier segment |
+| 8f0679e0 | A commit follows the old transaction's read, so that it needs the past map. | As strict. It must still be refused within 100 ms, with no recovery |
+| 23761d27 | The simulator goes by the margin without snapshots. | As strict: that is the number it had. So no seed takes the new one at its word, and one assertion of a story checks it |
+| 2ceea792 | Two in three drawn scenarios have an order team if they have the nodes. Ordered seeds are added, and seven mutants follow moved code. | As strict in checks and counts of seeds. Fixed seeds of drawn scenarios get other schedules, but the scenarios of seeds kept for past bugs are as before |
+| 1e56d2ff | A quarter of the harness's seeds that name no shape have 20 machines and an order team, and two faults are added. | As strict for other shapes. With an order team, the log that lags may hold a role that commits need. No run of the harness in the suite has that shape |
+| 0c653f70 | All of the snooper's scans and half of the early readers' transactions prefetch, and the model judges those rows. | Only adds |
+| d57cb348 † | Two unit tests of the core wait are deleted. No older story changes. | Removed with their mechanism, but see the first row |
+| 190383db †, 07efc141 †, 2c66295e †, 81f2fdcd †, 89a588aa | Stories, models, the simulator and tests of costly requests follow new fields and types. Two mutants follow moved code. | As strict |
+| e479199e † | The audit of a record store counts purged revisions, and skips the row "since" once all records are purged. | As strict for a store that was never purged |
+| deada249 †, 9bad2fd6 † | The test of an unwritable folder shares its way to act as another user, and that of mirrored signatures follows the new curve. | As strict |
+| 1b6ccb46, acc45d16 | A mutant is made to compile, and the harness accepts a relative folder. | As strict |
+| dad23521, bd9a2c48, a573a436, 3035227b, 8bebd583, 5dc046eb, 2c2dd3c8 | A run with TLS and a backup, purges beside killed nodes, a story of an absent last log, the order team's model and mutants are added. | Only adds |
+| cdca10d9, 2c66295e, 61820038, dd0b29cf, deada249, dc37d837, 81f2fdcd, e479199e, 07efc141, d4a7a16f, e9d005c3, d57cb348, c0102900, 99c93a7e and others, all † | New stories, tests and mutants come with their features and fixes. | Only adds |
+
+After that reading, a unit test of the harness gained a field in its input, and the next release's patch followed a comment.

@@ -1,83 +1,80 @@
 # Status
 
-**As it stands:** the pipeline has its order team, and writes each payload once. **The peak is not held:** at full size, on noisy hosts, 144,000 saves a second were held and 161,000 done. Half the machines held half the peak for 10 s, with no backup.
+**As it stands:** **the peak is held:** at full size, 249,841 of 250,000 saves a second for ten minutes, at 102 ms, with no recovery and every audit passed. **The backup fell 145 s behind meanwhile.**
 [The known issues](../docs/known-issues.md) list what is open, and [the last release's status](status-at-eca5f8b1.md) has its gaps in the evidence, most of which remain.
 
 ## Worst first
 
-1. **No gain in rate is shown at full size.** [The table](where-the-time-goes.md#with-the-order-team) has the causes: a log's thread fills with its subscribers, and admission then holds everybody back. The skeleton too missed the peak on those hosts. At half size a save took 79 ms at best, against the skeleton's 35.
-2. **[The one admission rule](one-admission-rule.md) has not run at full size.** An overload gets 79 to 92% of the top rate, where the aim is 90%. It has more code than the rules before it, five floods of twelve can double a quiet tenant's p99, and large commits still outrun storage.
-3. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. A standby that is detached while out of reach keeps its old rights. After a forced recovery, a returning node that has only unfiled parts erases them. `history choose` lacks the check that `force-recover` has gained. held-logs-not-copied, moved-coordinator-is-needed and a read-only restore beside an expiry are not fixed.
-4. **Five fault tests are weaker,** in bold below.
-5. **The failure detector is not yet one rule,** and has as much code as before. `slow_sequencer` and the crowd of handshakes still fail, on a loaded host. At full size it blamed three machines during the load. Losing the sequencer with the next spare can take 600 ms.
-6. **Ten older mutants have never been seen caught,** and CI fails if it draws one that survives. The journal of [the unlanded work](patches/unlanded-work-journal.patch) lists them.
-7. Five saturated nodes did 12% less than eca5f8b1 at 18a36365. That has not been worked on, or measured again.
-8. **The results, the capacity guide and the README's figures for one host are of earlier builds.** The order team's gain by itself is not measured, since no build without it ran on the same VMs. The new cut of resolvers' ranges, the backup's restarted rounds and prefetching have had no independent attack.
-9. Two pieces of source look written twice, and we have not examined them: a stretch of `python/src/records.rs`, and the refill in `storage/src/copy_pace.rs` beside `pacing/rate_limiter.rs`.
+1. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. [Its fix](bugs/blank-founder-outruns-its-volume.md) is a patch, since it draws a schedule on which a recovery takes too long.
+   A standby that is detached while out of reach keeps its old rights. held-logs-not-copied, one moved coordinator of three, and a read-only restore beside an expiry are not fixed.
+2. **The backup does not keep up at the peak.** [Its slowest workers](where-the-time-goes.md#the-peak-for-ten-minutes) hold it back. Late parts now move to other nodes, which only the simulator has run.
+   The run's machines had a core more than those of eca5f8b1's, so the gain in rate is not the code's alone.
+3. **One host misses every target under real conditions.** At 18,000 saves a second p99 is 6 s, and at 12,000 it is 442 ms, from [stalls of 600 ms](stretched-rounds.md) that are not traced. One node passed its `--memory` by 3%. That was one run of four minutes a step.
+4. **Wide transactions do not recover from a burst on real processes,** and may be [worse than before](contention.md#on-real-processes). `slow_job_never_commits` and `hot_key_starves_in_busy_client` are not fixed.
+5. **Overload.** [The one rule](one-admission-rule.md) gets 79 to 92% of the top rate, for an aim of 90, and has more code than the rules before it. Five floods of twelve can double a quiet tenant's p99, and large commits still outrun storage. At full size, twice the peak got three machines blamed.
+6. **The failure detector is not one rule,** and has grown. `slow_sequencer` and the crowd of handshakes have not been run again since they failed. Nothing moves a sequencer whose host withholds its cores.
+7. **Some fault tests are weaker,** in bold below. Two stories pass on their own seeds and fail on others: `commits_slow_to_what_the_disks_take_and_no_further` on 2 of 16, and once `large_and_small_commits_go_on_while_proxies_wait_for_room`. Any change of schedule can make them fail in CI.
+8. The logs' borrowed memory, the late parts of a backup and the settling of resolvers' ranges have had no independent attack. Most of the results for one host are of earlier builds.
 
-Three losses were found and fixed: a blank founder that replayed the logs onto an unmounted volume (seed 7307509), a forced recovery that left shards stuck for good, and [unfiled commits behind bad blocks](order-team-review.md), which the order team had brought.
+[An independent attack](bounded-add-review.md) found one wrong answer in the new bounded add, which is fixed, and then none in 3.6 million commits under 304 faults.
+Three older losses are fixed: a returning log with only parts of dropped commits, `history choose` without its check, and a moved coordinator with two seats.
 
 ## By subject
 
 | subject | done | not done |
 |---|---|---|
-| Room for the redesign | As before | 20,000 fresh seeds on one commit, and a checked demo. CI takes half a minute more than its 20 |
-| The pipeline | [The order team](order-team.md), with a model, 14 mutants and [an independent attack](order-team-review.md). At 70% of half the peak, six faults each kept nine tenths of the rate, and the longest gap was 116 ms. Resolvers' ranges follow several seconds' work, and a backup gets its workers at once | The peak, its latency, and twice the peak. The sequencer has 57 bytes a save, for 40. Faults and power cuts at full size. Thousands of light clients |
-| Overload | [Nodes are judged by silence](silence-and-load.md), on connections that load does not fill, with [an independent attack](detector-review.md). Watches leave a silent server. Keys are P-256 | Items 2 and 5 |
-| Storage | [Fewer messages](fewer-messages.md): scans prefetch, which a C program must ask for, and a sync's median fell from 4.0 to 2.8 ms. The shard map of 40 TB takes a client about 20 MB (counted). Manifests encode only what changed | A save costs the servers 479 µs and the client 451, for 350 and 260. Its p99 at 15,000 a second was 17.8 ms against 13.7, within the runs' spread. The collector frees only its own files early. The run of 50 GB, and `real-conditions` |
-| Uneven load | Shards move only for a need. None moved in any step at full size, and 2.2% of one copy in ten minutes on 16 nodes | Bounded adds, contention, read-hot keys. Growth under load still has a bad second |
-| Layers | Release numbers, the wheel, the client package, the application guide, purges, and slow transactions by tag | Kubernetes. Quillbox's cost was not compared across these |
-| Losses | Requests to proxies name their run. The margin counts snapshots. Without TLS a node admits only its own user. Revocations wait for a detached site. CI's harness has TLS and a backup | Item 3. Most eased tests of the last release |
+| Room for the redesign | CI is within its 20 minutes, and the demo passes | One of 20,000 fresh seeds fails |
+| The pipeline | The peak, with a p99 of 1.27 times the skeleton's, and 39.5 bytes a save at the sequencer. At 70%, six faults kept nine tenths of the rate, and the sequencer's left a gap of 444 ms | The backup. The median is 1.54 times the skeleton's, for 1.5. After the sequencer's loss, p99 took four seconds. Power cuts, and twice the machines. With stretched rounds, a small cluster's median at 15,000 is 20 to 35% above eca5f8b1's. Before those it was level, but for 30,000 |
+| Overload | One rule, with no collapse. Batch work gets the spare capacity, and prompt retries cost nothing. With 500,000 offered at full size, 295,000 were done | Items 5 and 6. The scenario `hostile`. The cliffs' rows 2, 6, 9 and 10 |
+| Storage | [A real store of 57 GB](terabyte.md) holds its rate within its memory, and serves 2.6 s after a kill. The index takes at most 2.3 kB a save. A client takes 17 MB for the map of 40 TB. In memory at 18,000 a second, a save costs the servers 319 to 396 µs, and the client 290 to 318 | Item 3, where those are 467 and 317 µs, and 26.9 kB. A paged-out index costs 1.7 to 1.85 times the CPU, for 1.5. The distributor's node takes up to 335 MB, for 200. A write's CPU grows with a server's ranges. Erasure coding |
+| Uneven load | [Bounded adds](bounded-add.md): 60,000 a second with a p99 of 15.5 ms. Reads of a hot value of 20 kB scale 6.9 times, and of 100 bytes 1.4 | Item 4. At the bound p99 is 27.5 ms, for 25. 3% of Quillbox on one key is not measured. Growth under load |
+| Layers | [A Helm chart](../docs/kubernetes.md), checked by an API server and as processes. With the new layers, [a save's CPU](stretched-rounds.md) was level with eca5f8b1's or lower | |
+| Losses | All [eleven old mutants](old-mutants.md) have been seen caught. Five weaker tests are restored, two as known failures | Item 1. The eased tests of the last release |
 
 ## What the code has passed
 
-| sweep | commit | failed |
+| check | commit | failed |
 |---|---|---|
-| 1,700 `--ordered` seeds, and 400 more | at or about 2ceea792 | none |
-| 7,800 fresh seeds and 520 `--contended` | five commits, from d700ec7c to 096c4aa2 | none |
-| 3,200 fresh seeds in each run of CI | | none |
+| 20,000 fresh seeds | 208e7036 | **one,** by [a refusal](bugs/declared-lost-is-forgotten.md), with nothing lost |
+| About 4,000 more, some `--wide`, `--ordered` or `--contended` | many | none |
+| `.ci/run` in a fresh clone, in 17 minutes 27 s | 208e7036 | nothing |
+| `scripts/demo`, to a passed audit | 208e7036 | nothing |
 
-`.ci/run` passed in a fresh clone of 6421e480, in 20 minutes 27 s, with another build beside its first three minutes, and of ecda6706 in 20 minutes 30 s on idle cores. Only documents have changed since.
-A run of 80052ccb had failed four tests. Two had stale inputs. One met files that an abandoned round of the backup had left, and a single worker's are now kept.
-The fourth, of uploads beside small commits, was at 0.695 of a bound of 0.7 on one seed in 14. A commit's last chunk now goes with its delivery, which saves a trip. We have not swept that story's seeds since.
+The full model check and `scripts/mutate` over all mutants have not been run on this code.
+
+CI had two faults of its own, each of which failed it now and then: a check of Quillbox's shape whose bound was too near the mean, and a race in the runner's look at the processes.
 
 ## Changes to fault tests
 
-A second reader read the changes after 05a162ac, up to 99c93a7e, and ran none. † marks a change that was not in a commit of its own.
+A second reader read the changes after 39cbf9ce, up to 208e7036, and ran none. † marks a change that was not in a commit of its own.
+**0c992b3e has since restored three rows,** with no second reading: the flood's p99 as a known failure, the shares of refusals, and the bound on early reads. The other three in bold stay weaker.
 
 | commit | change | verdict |
 |---|---|---|
-| 90b48a47 | In a crowd of 100 on one core, only the controller's event loop stalls for 600 ms of every 650, in place of its whole process. Its beats now go on. | **Weaker.** Nothing demands that a crowd keep a controller whose whole process waits for a core. d57cb348 then removed the core wait that met this, while promise S7 still cites the story. Play the pause again beside the stall, as a known failure until it passes, and narrow S7 meanwhile |
-| 2d638c0f † | The full check of the order team's model leaves restarts and two bad disks out of two cases, which were never seen to end. | **Weaker** in the full check only. Neither a payload ordered in parts, nor both teams going their own ways, meets a restart or a bad disk. Restore both in a size that ends, or on random histories |
-| be913954 | The mutants `run-revived-assigns` and `run-revived-ends-snapshots` also remove the proxy's new check of the run. | **Weaker in part.** Storage's two waits for its own controller stay in the code, but either could go unnoticed. Restore the single mutants, with a test in which the proxy's check does not help, or remove the waits |
-| 2253598f † | `failures_survivable` now counts snapshots, and the harness on real processes still goes by it. Only the simulator kept the old number. | **Weaker in part,** with `--snapshots`, which the suite's short run uses. The next fault waits until no snapshot lacks a copy, and from six machines `take-status-at-its-word` may destroy fewer. Have the harness go by the margin without snapshots. The one story that changed is stricter |
-| dc37d837 † | The planner's unit test of a hot range makes every server 90% busy, and bounds reads only from above. | **Weaker, by design,** and its message does not say so. No server need get 80% of the mean reads, and servers with time to spare need not share them. `assert_even` on the reads would restore the first. The two tests that moved with it keep their assertions |
-| d57fffa5 | The simulator and both harnesses confirm a start only after a disk has lost something. | Stricter, and restores a4031fa3. In the simulator a disk that was once damaged stays an excuse for the whole run, if status names it |
-| 5d091548, d19cd20e | A client must stop waiting for a dismissed proxy, whose mutant is back, and a model has the look that follows a fence. | Only adds. They restore b75a7664 and 0a82c24e |
-| 592a4334 | A forced recovery that was refused no longer counts as a mistake that was made. | Stricter |
-| b99f2e67 | One watch that is awaited replaces 300 that were never placed, and the lone holder of the map must read its disk. | Stricter, with the same time limits |
-| b57d1612 †, b78363b6 † | The planner must let no copy wait in an empty cluster, and must copy nothing, in place of under 1 MB, for a load that keeps jumping. | Stricter |
-| d700ec7c | The sequencer is paused for a third of a second, so that the two largest commits reach it together. | As strict, with the same sizes and assertions. Its failure timeout is five seconds, so the pause excuses nothing |
-| 1ef61685 | The story of payloads that are written once counts all of a log's segments, in place of the last. | As strict in load and bounds, and a second write can no longer hide in an earlier segment |
-| 8f0679e0 | A commit follows the old transaction's read, so that it needs the past map. | As strict. It must still be refused within 100 ms, with no recovery |
-| 23761d27 | The simulator goes by the margin without snapshots. | As strict: that is the number it had. So no seed takes the new one at its word, and one assertion of a story checks it |
-| 2ceea792 | Two in three drawn scenarios have an order team if they have the nodes. Ordered seeds are added, and seven mutants follow moved code. | As strict in checks and counts of seeds. Fixed seeds of drawn scenarios get other schedules, but the scenarios of seeds kept for past bugs are as before |
-| 1e56d2ff | A quarter of the harness's seeds that name no shape have 20 machines and an order team, and two faults are added. | As strict for other shapes. With an order team, the log that lags may hold a role that commits need. No run of the harness in the suite has that shape |
-| 0c653f70 | All of the snooper's scans and half of the early readers' transactions prefetch, and the model judges those rows. | Only adds |
-| d57cb348 † | Two unit tests of the core wait are deleted. No older story changes. | Removed with their mechanism, but see the first row |
-| 190383db †, 07efc141 †, 2c66295e †, 81f2fdcd †, 89a588aa | Stories, models, the simulator and tests of costly requests follow new fields and types. Two mutants follow moved code. | As strict |
-| e479199e † | The audit of a record store counts purged revisions, and skips the row "since" once all records are purged. | As strict for a store that was never purged |
-| deada249 †, 9bad2fd6 † | The test of an unwritable folder shares its way to act as another user, and that of mirrored signatures follows the new curve. | As strict |
-| 1b6ccb46, acc45d16 | A mutant is made to compile, and the harness accepts a relative folder. | As strict |
-| dad23521, bd9a2c48, a573a436, 3035227b, 8bebd583, 5dc046eb, 2c2dd3c8 | A run with TLS and a backup, purges beside killed nodes, a story of an absent last log, the order team's model and mutants are added. | Only adds |
-| cdca10d9, 2c66295e, 61820038, dd0b29cf, deada249, dc37d837, 81f2fdcd, e479199e, 07efc141, d4a7a16f, e9d005c3, d57cb348, c0102900, 99c93a7e and others, all † | New stories, tests and mutants come with their features and fixes. | Only adds |
+| 195628d9 † | Thirteen unit tests go with the old rate limiters, and sixteen come with the new rule. After a stall, the limit may stay for three seconds. Before, the full rate had to be back in the second second. The bound of 1.5 s on an overload's first backlog is gone. The short queue may be 60 ms of latency, for 30 ms of backlog. | **Weaker in part.** Restore those three bounds, as known failures if need be. Four tests have no successor in the unit tests: large clears pass a backlog on a full disk, a flow that fills the queue leaves others room, batch work gets under 1% beside an overload, and a load that ends abruptly does not slow the next. Write them for the new rule. The megabyte a second went with its mechanism, and G27 and G30 were reworded. `large_loads` is unchanged |
+| 978ecb93 | The flood of long conflict ranges was a known failure that demanded the quiet tenant's p99. It now passes without that demand. | **Weaker in part.** Its 95% of commits is now checked, but nothing bounds its p99. Demand that again, as a known failure over several seeds, like the bulky flood's |
+| 978ecb93 | The story of a monitor demanded that dear commits be paced beside a client that only reads. It now demands that they be quick. | **Weaker, by design.** The old demand pinned a known issue, and A8 now says "while others commit". The story of the pace has a client that commits, and is unchanged. Add one in which readers keep their latency beside such a flood |
+| 95c43dfd † | The client sends a commit that gave way up to six more times, over 34 ms. The two stories of the share of refused writes are unchanged, and count only the errors that the caller sees. | **Weaker in effect.** The last 34 ms of each spell of refusals no longer count, and shorter spells not at all. That can be 28 in a thousand or more, against bounds of 166 and 500. `pacing.md` still promises those shares for giving way. Count `Abort::Reserved` on hand-made commits, or use commits of over 32 kB, which are sent once |
+| 95c43dfd † | The unit test of penalties no longer adds up a connection's slow turns on different keys. That of a wide line moves the holder's keys to the line's start. That of seniority drops a claim that waits behind an older one's second key. | **Weaker in part.** The first and the last follow the new design, and a test of a crowd is added. But that of a wide line no longer shows that a key below the holder's own is free. Restore that case |
+| a90fe713 † | The credit for early reads doubles, and the unit test allows 4,000 unproven ones in 100,000, for 3,000. | **Weaker, by design,** and its message does not mention the test. The count goes from about 2,550 to 3,550, so the slack is the same. The other three bounds stay. Only the old credit restores 3,000. Bound the reads beyond the credit at 2,000, apart from the credit itself |
+| 978ecb93 | Seven floods check the quiet tenant's p99, for one. A flood must get over 100 transactions through, for 40. A hot key beside a lasting flood is no longer a known failure. Stories of surges are added. | Stricter. The known failure of bulky commits now needs one bad seed in eight. The surges demand 90% as a mean of three seeds, of a top rate that is well under what their nodes can do |
+| 31dec47d | The whole process of a crowd's controller is paused again, beside the stall, with the same times. S7 promises less. | Restores 90b48a47, as a known failure. The system is not fixed |
+| 7a2b76d5 | Every server must again get within a fifth of the mean reads of a hot range. | Restores the first half of dc37d837, as a known failure: the idlest gets 59%. Servers with time to spare still need not share them |
+| 2a2b4425 | Both large cases of the order team's model meet restarts and two bad disks again, in the suite too. A planted flaw must be found in the same way. | Restores 2d638c0f, on random histories from one fixed seed. That is a sample, and not every history |
+| cb9c6217, 0c73bf7c | Storage's two waits have their single mutants again, with a story in which the proxy's check does not help. The harness goes by the margin without snapshots. | Stricter. They restore be913954 and 2253598f |
+| 2266008f | The story of an upgraded folder now starts its node, so that its last check can fail. Three stories and a unit test are added. | Stricter |
+| 884fc822 † | The collector must free two thirds early, for a tenth. | Stricter |
+| 6f2a047e † | The check of Quillbox's shape takes 50,000 transactions, for 10,000. A save may have 12.75 to 13.75 mutations, for 13 to 14. | As strict in width, and it has no faults. The old lower bound was too near the mean of 13.25 for so few saves. A mean just under 13 now passes, and one just under 14 fails |
+| 15b304f6, 918c2629 | A quarter to a half of drawn scenarios get one more worker in each client, which makes bounded adds. The checker and the pipeline's model judge those. | As strict in older checks and counts of seeds. Those seeds get other schedules, but the scenarios of seeds kept for past bugs are as before. Only the new worker may meet a passed bound |
+| f8c52001 | In the new outside check of bounded adds, 4% of transactions read and write one key, where they only read. Its record is written first. | As strict, with the same checks |
+| cf812baf, 518c3de1, c313e6de, 0f20dfc1, e333d7f0, 7d3d3376, 86aad69c, 21adb563, 369f744e, 53199f49, 2246d342, 3dad9fe2, 2d6a3a98, cf6915b3, f0d8ce9c, 002cd9df, c1c6fec5, 3b655f26, 3b1c1111, and with † e1a06088, 834b9861, e1be18cb, 2c4d4cc1, bc74217f, 87e69391, c41d47cf, 7f6f6d23, 208e7036 and others | New stories, models, tests and mutants are added. Older ones follow new fields and moved code. | Only adds, or as strict |
 
-After that reading, a unit test of the harness gained a field in its input, and the next release's patch followed a comment. [The earlier changes](earlier-fault-test-changes.md) have a table of their own.
+[The earlier changes](earlier-fault-test-changes.md) have a table of their own.
 
 ## Next
 
-1. Make a log's work for each save independent of its subscribers, and take the payloads' syncs out from behind it. A backup's workers could each read whole batches of their own.
-2. Finish the admission rule, and try it at half size with a backup.
-3. Keep stragglers from recutting the resolvers' ranges. File a team's decisions in one message.
-4. The peak at full size. Start the clients in a command of their own, so that no time limit ends them.
-5. Restore the five weaker tests, run the ten mutants, and sweep 20,000 seeds.
+1. At full size: the backup's lag with late parts moved, and power cuts. Start the skeleton with a minute to spare. Then twice the machines.
+2. Trace the stalls under real conditions, and the wide transactions after a burst.
+3. Let a new controller's timeout shrink, and apply the founder's patch.
+4. Blame no machine for packets or links that an overload has cost it.
+5. Keep a declaration of loss until it is stored. Restore the three weaker rows, and then the last check of the promises.

@@ -40,6 +40,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [no-certificate-revocation](no-certificate-revocation.md) | A leaked certificate of a client, an operator or a node works until it expires or the authority is changed | open |
 | [no-tls-trusts-everyone](no-tls-trusts-everyone.md) | Without TLS, whoever reaches a node's port was trusted as a node, including other users of the same machine | partly fixed |
 | [one-certificate-many-clients](one-certificate-many-clients.md) | A plain client's certificate that is used from many hosts counts as many clients, and so gets many shares | open |
+| [declared-lost-is-forgotten](declared-lost-is-forgotten.md) | A machine that was declared lost as the controller changed is expected again, and holds up a salvage | open |
 | [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines hold 250,000 commits a second, but their backup falls behind | partly fixed |
 | [power-cut-waits-for-one-machine](power-cut-waits-for-one-machine.md) | After a power cut of all machines, one absent coordinator or log keeps the cluster down until `declare-lost` | a limit |
 | [promises-list-incomplete](promises-list-incomplete.md) | The list of promises lacked 95, and several had been narrowed to fit a bug | fixed |

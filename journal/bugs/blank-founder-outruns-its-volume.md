@@ -23,6 +23,6 @@ The logs have the first commit for half a minute, or for as long as a hold or a 
 **Left.** A founder that stops before it has written a store, in the cluster's first ten seconds, still replays onto whatever folder it then finds.
 [A patch](../patches/founder-writes-first.patch) has it write its store, still empty, before it applies anything. Its story fails without that, and 260 fresh seeds and the stories of storage, logs, foundings, backups and the standby pass with it.
 But the extra write draws every schedule anew, and `a_recovery_does_not_wait_for_a_new_log_by_a_timeout_that_has_shrunk_since` then fails on one of its ten seeds, with a pause of 5.8 s for a bound of 5.
-There the controller is frozen, its successor resigns, and the third takes 3 s to give up a log that has frozen next. We suspect a timeout that earlier freezes have left grown, and did not trace it. That must be fixed first.
+There the controller is frozen, its successor resigns, and the third takes 3 s to give up a log that has frozen next. By its trace, that third controller is a second old when the log freezes, begins no recovery for 2.2 s, and then resigns too. We suspect that it keeps the grown timeout which it has inherited. That must be fixed first.
 
 **Test.** `founders_that_run_without_their_volumes_in_a_young_cluster_lose_nothing_when_those_return`, and the mutant `blank-founder-replays`.
