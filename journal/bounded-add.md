@@ -63,3 +63,14 @@ The case "selling out" had the figures of "plenty", since the run ended before i
 
 - No turn keeps out writes with no conflict range. A steady stream of them to its key, or of bulk loads around it, starves a bounded add.
 - A bounded add's start is its read version, also if the program has set an old one.
+
+## Three more runs
+
+At 208e7036, with `--length 4s`, on 32 idle threads. Every case held about 60,000 a second, and every audit passed.
+
+| p99, ms | C | Rust |
+|---|---|---|
+| plenty left | 15.1 / 15.2 / **51.8** | 12.3 / 12.3 / 12.5 |
+| at the bound: gives | 16.9 / 14.1 / 14.5 | 16.6 / 11.9 / 12.4 |
+| takes | **25.1** / 24.3 / 24.3 | 21.6 / 20.0 / 20.7 |
+| refusals | **26.1** / 24.3 / **25.3** | **26.4** / 21.6 / 20.9 |

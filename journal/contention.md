@@ -85,3 +85,16 @@ their lookups and the four seconds that a client waits. Each of those sends a cl
 - [A saturated client](bugs/busy-queues-slow-hot-key.md) still slows its own hot key.
 - No test has a tenant whose rights change while it waits for a value.
 - On one schedule, just before this landed, `large_and_small_commits_go_on_while_proxies_wait_for_room` had 3 large commits of the 8 that it demands. Its load has no gets and no turns. Four other seeds passed, and so did its own after other changes had moved the schedule. The cause is not known.
+
+## On a quiet machine
+
+Sixteen nodes 1 ms apart, through the C API, on 32 idle threads. The builds took turns, three runs each.
+
+| commits a second | 39cbf9ce | 208e7036 |
+|---|---|---|
+| one key | 206 / 205 / 217 | **293 / 297** / 305 |
+| with timeouts | 160 / 156 / 165 | **286 / 278 / 290** |
+| 10 of 10,000 rows, in the ninth second after a burst, of 5,000 | 166 / 656 / 539 | **648 / 301 / 568** |
+| the same after a pause of the sequencer, of 6,000 | 314 / 252 / 548 | **390 / 468 / 369** |
+
+The pause followed the burst, and five of its six runs had collapsed before it. So that row says nothing of a failover by itself.

@@ -10,7 +10,7 @@
 2. **The backup does not keep up at the peak.** [Its slowest workers](where-the-time-goes.md#the-peak-for-ten-minutes) hold it back. Late parts now move to other nodes, which only the simulator has run.
    The run's machines had a core more than those of eca5f8b1's, so the gain in rate is not the code's alone.
 3. **One host misses every target under real conditions.** At 18,000 saves a second p99 is 6 s, and at 12,000 it is 442 ms, from [stalls of 600 ms](stretched-rounds.md) that are not traced. One node passed its `--memory` by 3%. That was one run of four minutes a step.
-4. **Wide transactions do not recover from a burst on real processes,** and may be [worse than before](contention.md#on-real-processes). `slow_job_never_commits` and `hot_key_starves_in_busy_client` are not fixed.
+4. **Wide transactions do not recover from a burst on real processes,** and stay at [about a tenth of their rate](contention.md#on-a-quiet-machine), as before. `slow_job_never_commits` and `hot_key_starves_in_busy_client` are not fixed.
 5. **Overload.** [The one rule](one-admission-rule.md) gets 79 to 92% of the top rate, for an aim of 90, and has more code than the rules before it. Five floods of twelve can double a quiet tenant's p99, and large commits still outrun storage. At full size, twice the peak got three machines blamed.
 6. **The failure detector is not one rule,** and has grown. `slow_sequencer` and the crowd of handshakes have not been run again since they failed. Nothing moves a sequencer whose host withholds its cores.
 7. **Some fault tests are weaker,** in bold below. Two stories pass on their own seeds and fail on others: `commits_slow_to_what_the_disks_take_and_no_further` on 2 of 16, and once `large_and_small_commits_go_on_while_proxies_wait_for_room`. Any change of schedule can make them fail in CI.
@@ -24,10 +24,10 @@ Three older losses are fixed: a returning log with only parts of dropped commits
 | subject | done | not done |
 |---|---|---|
 | Room for the redesign | CI is within its 20 minutes, and the demo passes | One of 20,000 fresh seeds fails |
-| The pipeline | The peak, with a p99 of 1.27 times the skeleton's, and 39.5 bytes a save at the sequencer. At 70%, six faults kept nine tenths of the rate, and the sequencer's left a gap of 444 ms | The backup. The median is 1.54 times the skeleton's, for 1.5. After the sequencer's loss, p99 took four seconds. Power cuts, and twice the machines. With stretched rounds, a small cluster's median at 15,000 is 20 to 35% above eca5f8b1's. Before those it was level, but for 30,000 |
+| The pipeline | The peak, with a p99 of 1.27 times the skeleton's, and 39.5 bytes a save at the sequencer. At 70%, six faults kept nine tenths of the rate, and the sequencer's left a gap of 444 ms | The backup. The median is 1.54 times the skeleton's, for 1.5. After the sequencer's loss, p99 took four seconds. Power cuts, and twice the machines. With stretched rounds, a small cluster's median at 15,000 is 20 to 35% above eca5f8b1's. Before those it was level, but for 30,000. Five saturated nodes did 21,400 to 25,200, against 22,000 to 26,900 at 39cbf9ce, in turns |
 | Overload | One rule, with no collapse. Batch work gets the spare capacity, and prompt retries cost nothing. With 500,000 offered at full size, 295,000 were done | Items 5 and 6. The scenario `hostile`. The cliffs' rows 2, 6, 9 and 10 |
 | Storage | [A real store of 57 GB](terabyte.md) holds its rate within its memory, and serves 2.6 s after a kill. The index takes at most 2.3 kB a save. A client takes 17 MB for the map of 40 TB. In memory at 18,000 a second, a save costs the servers 319 to 396 µs, and the client 290 to 318 | Item 3, where those are 467 and 317 µs, and 26.9 kB. A paged-out index costs 1.7 to 1.85 times the CPU, for 1.5. The distributor's node takes up to 335 MB, for 200. A write's CPU grows with a server's ranges. Erasure coding |
-| Uneven load | [Bounded adds](bounded-add.md): 60,000 a second with a p99 of 15.5 ms. Reads of a hot value of 20 kB scale 6.9 times, and of 100 bytes 1.4 | Item 4. At the bound p99 is 27.5 ms, for 25. 3% of Quillbox on one key is not measured. Growth under load |
+| Uneven load | [Bounded adds](bounded-add.md): 60,000 a second, with a p99 of 12 to 16 ms in all but one run of eight, which had 52. Reads of a hot value of 20 kB scale 6.9 times, and of 100 bytes 1.4 | Item 4. At the bound p99 is up to 27.5 ms, for 25. Unchanged programs get 293 to 305 commits a second on one key, and 278 to 290 with timeouts, for 300. 3% of Quillbox on one key is not measured. Growth under load |
 | Layers | [A Helm chart](../docs/kubernetes.md), checked by an API server and as processes. With the new layers, [a save's CPU](stretched-rounds.md) was level with eca5f8b1's or lower | |
 | Losses | All [eleven old mutants](old-mutants.md) have been seen caught. Five weaker tests are restored, two as known failures | Item 1. The eased tests of the last release |
 
