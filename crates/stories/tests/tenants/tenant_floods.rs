@@ -147,10 +147,10 @@ floods! {
     beside_gets: Gets, true,
     beside_estimates: Estimates, true,
     beside_commits_that_lose_conflicts: Losers, true,
+    beside_long_conflict_ranges: LongRanges, true,
     beside_many_keys: ManyKeys, false,
     beside_range_clears: Clears, false,
     beside_scans: Scans, false,
-    beside_long_conflict_ranges: LongRanges, false,
 }
 
 /// Known issue: floods-lengthen-tenants-tails. The first bulky commits can take most of the two seconds.
@@ -158,11 +158,4 @@ floods! {
 #[should_panic(expected = "the tail has doubled")]
 fn beside_bulky_commits() {
     (0..8).for_each(|later| check(seed() + later, Flood::Bulky, true));
-}
-
-/// Known issue: floods-lengthen-tenants-tails.
-#[test]
-#[should_panic(expected = "the tail has doubled")]
-fn the_tail_beside_long_conflict_ranges() {
-    (0..8).for_each(|later| check(seed() + later, Flood::LongRanges, true));
 }
