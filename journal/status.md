@@ -5,13 +5,15 @@
 
 ## Worst first
 
+**About one run of CI in five should fail,** since one fresh seed in 13,000 meets [an open bug](bugs/declared-lost-is-forgotten.md): a refusal, with nothing lost. The last full run failed so. Fix that first.
+
 1. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. [Its fix](bugs/blank-founder-outruns-its-volume.md) is a patch, since it draws a schedule on which a recovery takes too long.
    A standby that is detached while out of reach keeps its old rights. held-logs-not-copied, one moved coordinator of three, and a read-only restore beside an expiry are not fixed.
 2. **The backup does not keep up at the peak.** [Its slowest workers](where-the-time-goes.md#the-peak-for-ten-minutes) hold it back. Late parts now move to other nodes, which only the simulator has run.
    The run's machines had a core more than those of eca5f8b1's, so the gain in rate is not the code's alone.
 3. **One host misses every target under real conditions.** At 18,000 saves a second p99 is 6 s, and at 12,000 it is 442 ms, from [stalls of 600 ms](stretched-rounds.md) that are not traced. One node passed its `--memory` by 3%. That was one run of four minutes a step.
 4. **Wide transactions do not recover from a burst on real processes,** and stay at [about a tenth of their rate](contention.md#on-a-quiet-machine), as before. `slow_job_never_commits` and `hot_key_starves_in_busy_client` are not fixed.
-5. **Overload.** [The one rule](one-admission-rule.md) gets 79 to 92% of the top rate, for an aim of 90, and has more code than the rules before it. Five floods of twelve can double a quiet tenant's p99, and large commits still outrun storage. At full size, twice the peak got three machines blamed.
+5. **Overload.** [The one rule](one-admission-rule.md) gets 79 to 92% of the top rate, for an aim of 90, and has more code than the rules before it. Four floods of twelve can double a quiet tenant's p99, and large commits still outrun storage. At full size, twice the peak got three machines blamed.
 6. **The failure detector is not one rule,** and has grown. `slow_sequencer` and the crowd of handshakes have not been run again since they failed. Nothing moves a sequencer whose host withholds its cores.
 7. **Some fault tests are weaker,** in bold below. Two stories pass on their own seeds and fail on others: `commits_slow_to_what_the_disks_take_and_no_further` on 2 of 16, and once `large_and_small_commits_go_on_while_proxies_wait_for_room`. Any change of schedule can make them fail in CI.
 8. The logs' borrowed memory, the late parts of a backup and the settling of resolvers' ranges have had no independent attack. Most of the results for one host are of earlier builds.
@@ -38,6 +40,7 @@ Three older losses are fixed: a returning log with only parts of dropped commits
 | 20,000 fresh seeds | 208e7036 | **one,** by [a refusal](bugs/declared-lost-is-forgotten.md), with nothing lost |
 | About 4,000 more, some `--wide`, `--ordered` or `--contended` | many | none |
 | `.ci/run` in a fresh clone, in 17 minutes 27 s | 208e7036 | nothing |
+| `.ci/run` again | 216683b3 | **One fresh seed,** by that refusal. And a story that expected a known failure, which no longer fails. cede0ed9 demands its success, and no full run has followed |
 | `scripts/demo`, to a passed audit | 208e7036 | nothing |
 
 The full model check and `scripts/mutate` over all mutants have not been run on this code.
@@ -47,7 +50,7 @@ CI had two faults of its own, each of which failed it now and then: a check of Q
 ## Changes to fault tests
 
 A second reader read the changes after 39cbf9ce, up to 208e7036, and ran none. â€  marks a change that was not in a commit of its own.
-**0c992b3e has since restored three rows,** with no second reading: the flood's p99 as a known failure, the shares of refusals, and the bound on early reads. The other three in bold stay weaker.
+**0c992b3e has since restored three rows,** with no second reading: the flood's p99 (with cede0ed9, as a plain demand), the shares of refusals, and the bound on early reads. The other three in bold stay weaker.
 
 | commit | change | verdict |
 |---|---|---|
@@ -73,8 +76,8 @@ A second reader read the changes after 39cbf9ce, up to 208e7036, and ran none. â
 
 ## Next
 
-1. At full size: the backup's lag with late parts moved, and power cuts. Start the skeleton with a minute to spare. Then twice the machines.
+1. The forgotten declaration of loss. Then at full size: the backup's lag with late parts moved, and power cuts. Start the skeleton with a minute to spare. Then twice the machines.
 2. Trace the stalls under real conditions, and the wide transactions after a burst.
 3. Let a new controller's timeout shrink, and apply the founder's patch.
 4. Blame no machine for packets or links that an overload has cost it.
-5. Keep a declaration of loss until it is stored. Restore the three weaker rows, and then the last check of the promises.
+5. Restore the three weaker rows, and then the last check of the promises.

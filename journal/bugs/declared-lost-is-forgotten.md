@@ -1,10 +1,14 @@
 # declared-lost-is-forgotten
 
-**As it stands:** open. A machine that was declared lost just before the controller changed can be expected again. `status` then lists it, and `salvage load` refuses on its account. Nothing is lost.
+**As it stands:** open, and its cause is not established. After a change of controller, a machine that was declared lost can be expected again. `status` then lists it, and `salvage load` refuses on its account. Nothing is lost.
 
-**Found by** `ledgerline-sim --seed 770012147` at 208e7036. No story shows it yet.
+**Found by** `ledgerline-sim --seed 770012147` and `--seed 1799597699364565`, at 208e7036. That is two of about 26,000 fresh seeds, so **it should fail about one run of CI in five.** No story shows it yet.
 
-**Cause,** by the trace and the code. Two machines were declared lost at 3.25 s, and the controller that heard that was replaced at 3.69 s. Nodes forget a declaration with the next generation.
-Later controllers took the two over from the stored list of known nodes, as `unheard`, and the status then named no machine as lost.
+**What is known.** In the first seed, two machines are destroyed at 0.3 s and declared lost at 3.25 s. Controllers change at 3.7, 5.4 and 28.5 s. At 47 s the status has both as `unheard`, and no machine as declared lost.
 
-**What to do.** By the code, declaring them again removes them from that list. We have not tried it. A fix must keep a declaration until the list has been written without its machine.
+| tried, and not kept | result |
+|---|---|
+| The controller keeps a declaration while the stored list of nodes names its machine | Both seeds ran as before, to the same hash |
+| `salvage` passes over an unheard node that is neither in `missing` nor a server in use | The same. So they are in `missing` or in use, or the status waits for something |
+
+Look next at how a node enters `Roster::unheard` and `Roster::missing` again, and whether the declaration reached the controller at all.
