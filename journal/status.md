@@ -6,6 +6,7 @@
 ## Worst first
 
 **About one run of CI in five should fail,** since one fresh seed in 13,000 meets [an open bug](bugs/declared-lost-is-forgotten.md): a refusal, with nothing lost. The last full run failed so. Fix that first.
+CI also draws the mutant `races-every-check-whole` for this code, and **we have not seen it caught:** seven minutes of `scripts/mutate` did not end, and 300 `--contended` seeds pass with it. If it survives, CI fails.
 
 1. **Losses that are still open.** A founder that is stopped in the cluster's first ten seconds can replay onto an unmounted folder. [Its fix](bugs/blank-founder-outruns-its-volume.md) is a patch, since it draws a schedule on which a recovery takes too long.
    A standby that is detached while out of reach keeps its old rights. held-logs-not-copied, one moved coordinator of three, and a read-only restore beside an expiry are not fixed.
