@@ -1,7 +1,7 @@
 # Beside FoundationDB, under real conditions
 
 **As it stands:** at three tenths of the usual scale, we do **3.4 times FoundationDB's saves at saturation, and 3.1 times as many for each CPU-second, in about a third of its memory.**
-Its p99 was over 25 ms at the lowest rate that we tried. This is one run of each, in steps of 20 s. [The raw output](../docs/results/beside-foundationdb.txt) has both.
+Its p99 was over 25 ms at the lowest rate that we tried. This is one run of each, in steps of 20 s. [The raw output](earlier-results/beside-foundationdb.txt) has both.
 
 ## The test bed
 

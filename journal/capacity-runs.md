@@ -1,12 +1,12 @@
 # Earlier runs on many machines
 
-**As it stands:** these are the figures of builds whose counts of roles followed the cluster's size. They include the only runs on 120 machines. [The capacity page](../docs/capacity.md) has the present build's.
+**As it stands:** these are the figures of builds whose counts of roles followed the cluster's size. [The capacity page](../docs/capacity.md) has the present build's.
 
 ## On 120 machines
 
 Measured at e63ecf5, on VMs with one node each: 120 for storage (2 cores), 59 for the pipeline (3 cores) and 40 for clients (4 cores). The data, 8 to 10 GB before copies, fitted in memory, and there was no TLS.
 Their network is a tunnel that takes more CPU than the nodes do, and their hosts differ by up to a factor of two. Each run is one run, open loop, through the C API. Every answer was checked, and every audit passed.
-Latencies are those of the median client. The raw data is by [client](../docs/results/machines-clients.csv), by [second](../docs/results/machines-seconds.csv) and by [node](../docs/results/machines-nodes.csv).
+Latencies are those of the median client. The raw data is by [client](earlier-results/machines-clients.csv), by [second](earlier-results/machines-seconds.csv) and by [node](earlier-results/machines-nodes.csv).
 
 | saves a second | 100,000 | 200,000 | **250,000** |
 |---|---|---|---|
@@ -213,7 +213,7 @@ With 100 MB of data, and 1,500 saves a second offered.
 
 | cores | build | log teams, proxies | outcome |
 |---|---|---|---|
-| 30 | a84cd10 | 16, 24: the defaults then | All done, with a **p99 of 1.5 s** and some needless recoveries. A killed log left a gap of 0.4 s. The audit passed ([raw](../docs/results/thousand-processes.txt)) |
+| 30 | a84cd10 | 16, 24: the defaults then | All done, with a **p99 of 1.5 s** and some needless recoveries. A killed log left a gap of 0.4 s. The audit passed ([raw](earlier-results/thousand-processes.txt)) |
 | 8 | 5235eb5 | 1, 2, by `configure` | All done, with a p50 of 99 ms and a p99 of 261. The audit passed |
 | 8 | 5235eb5 | 16, 24: the defaults then | **No save committed.** Controllers were elected and deposed until we stopped it |
 
@@ -222,7 +222,7 @@ on eight they are one team and two proxies. [crowded-machine](bugs/crowded-machi
 
 ### Modelled, on a thousand machines
 
-From [the simulator with its cost model](cost-model.md), at e63ecf5, with a round trip of 1 ms, 325 MB of data and 0.4 s for each rate ([raw](../docs/results/modelled.txt)).
+From [the simulator with its cost model](cost-model.md), at e63ecf5, with a round trip of 1 ms, 325 MB of data and 0.4 s for each rate ([raw](earlier-results/modelled.txt)).
 
 | saves a second | save p50 and p99, ms | the sequencer, in cores | the mean log | the mean storage node |
 |---|---|---|---|---|
@@ -240,7 +240,7 @@ On 120 machines the same model put the median save at 27 ms, where we measured 5
 
 ## Modelled
 
-From [the simulator](cost-model.md), with a round trip of 1 ms and the counts set by hand. This is of a later build, whose roles follow the load. On [twelve storage machines](../docs/capacity.md#measured-on-12-storage-machines), it had each role's CPU within a fifth, and **half the latency**.
+From [the simulator](cost-model.md), with a round trip of 1 ms and the counts set by hand. This is of a later build, whose roles follow the load. On [twelve storage machines](earlier-results.md#measured-on-12-storage-machines), it had each role's CPU within a fifth, and **half the latency**.
 
 | storage nodes | 906 | 60 | 120 | 240 |
 |---|---|---|---|---|

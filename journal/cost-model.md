@@ -65,7 +65,7 @@ A run takes one minute and 8 GB at 16 machines, four minutes and 15 GB at 120, a
 
 ## Against the machines again
 
-With the present pipeline, on 120 storage machines, given their round trip and sync time ([raw](../docs/results/modelled.txt)). The prices are unchanged: a resolver's work for each save fell, but so did its bytes.
+With the present pipeline, on 120 storage machines, given their round trip and sync time ([raw](earlier-results/modelled.txt)). The prices are unchanged: a resolver's work for each save fell, but so did its bytes.
 
 | | modelled | measured |
 |---|---|---|

@@ -93,7 +93,7 @@ In the simulator, copies of shards take up to four times as long over round trip
 
 ## Earlier: protocol 9 beside the first design
 
-These runs of e63ecf5 and 1aea678 took turns on a VM of 32 Intel threads, with one load generator. [sixteen-nodes.txt](../docs/results/sixteen-nodes.txt) has what they printed.
+These runs of e63ecf5 and 1aea678 took turns on a VM of 32 Intel threads, with one load generator. [sixteen-nodes.txt](earlier-results/sixteen-nodes.txt) has what they printed.
 
 | in memory, at 1 ms | e63ecf5 | 1aea678 |
 |---|---|---|
@@ -103,4 +103,4 @@ These runs of e63ecf5 and 1aea678 took turns on a VM of 32 Intel threads, with o
 | for each server CPU-second there | 3,510 / 3,710 / 3,430 | 3,610 / 4,380 / 4,520 |
 
 Ten minutes of e63ecf5 at 32,000 had a p99 of 43 ms, with a compiler beside it. With 7423726 at 22,400 saves a second, killing the sequencer left a gap of 31 ms, and the slowest save took 98.
-In [the results](../docs/results.md), protocol 9 is e63ecf5, or 7423726 where marked †, and the first design is 1aea678.
+In [the earlier results](earlier-results.md), protocol 9 is e63ecf5, or 7423726 where marked †, and the first design is 1aea678.

@@ -185,7 +185,7 @@ cores beside the rows from the lagging replica down to the stalled client.
 | [all 50 failures](failover.md#at-cb17b8f), at 27,400 saves a second | a kill: longest gap; slowest save | 55 ms; 130 ms | 150; 450 | met |
 | | a freeze or a partition | 629 ms; 808 ms | 1,000; 3,000 | met |
 | 1,000 nodes, at 1,500 saves a second | formed in; gap after a log is killed | 2.4 s; 147 ms | 30 s; 1 s | met |
-| | the median idle node, with data | 0.19% of a core; 23 MB | 0.5%; 30 MB | met, but [not among 10 or 100](../docs/capacity.md#at-rest) |
+| | the median idle node, with data | 0.19% of a core; 23 MB | 0.5%; 30 MB | met, but [not among 10 or 100](earlier-results.md#at-rest) |
 
 Quillbox's goodput was 66% while clients kept to the order of arrival, because syncs that have waited have more to fetch. A client whose queue stands now serves the newest first, and works off
 the others slowly: some wait for the whole overload. In order, they were gone in 2 to 4 s. The 90/10 mix kept 99% in a run of 20 s.

@@ -183,7 +183,7 @@ between logs and storage, and one in front of the clients, and each adds a hop t
 
 ## A fourth attempt
 
-With [the new pipeline](commit-pipeline.md), and 1aea678 after it on the same 120 storage machines. [Its raw data](../docs/results/120-machines.csv) is kept. The top rate was 173,000 a second with defaults, and 210,000 with eight resolvers.
+With [the new pipeline](commit-pipeline.md), and 1aea678 after it on the same 120 storage machines. [Its raw data](earlier-results/120-machines.csv) is kept. The top rate was 173,000 a second with defaults, and 210,000 with eight resolvers.
 
 **We expected half the latency, and got none of it.** At 100,000 saves a second, the median node of each role measured, in ms:
 

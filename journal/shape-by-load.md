@@ -35,7 +35,7 @@ Fences, versionstamps, silent writes, two cluster states of one generation and a
 
 Do the defaults part the front and add a team in time when the load quadruples in a minute, with TLS and a backup, where the network fills before a thread does? On one machine they never part, since the cores are shared. And how far are the simulator's prices off there?
 
-[The capacity page](../docs/capacity.md#measured-on-12-storage-machines) has the answer, from 35 machines in six minutes. The roles followed, with no error, and no recovery but those for teams. What was wrong:
+[The earlier results](earlier-results.md#measured-on-12-storage-machines) have the answer, from 35 machines in six minutes. The roles followed, with no error, and no recovery but those for teams. What was wrong:
 
 - **The front parts late.** Its tunnel was full from 13,000 saves a second, and it parted at 17,600. From cold it took seven seconds. A second after it parted, commits paused for 0.6 s, for no cause that we found.
 - **Two proxies stayed at 40,000 a second for 25 s,** just under both thresholds. So a proxy is now added at 45 MB/s, not 65. That has not run on separate machines.

@@ -36,7 +36,7 @@ The first version sent twice the messages that it should. We blamed the watermar
 
 ## A thousand processes still miss their target
 
-[One run](../docs/capacity.md#a-thousand-processes-on-one-machine) on 32 cores did 4,200 of 5,000 saves a second. The last build that was tried there did 1,500 with a p99 of 1.5 s.
+[One run](earlier-results.md#a-thousand-processes-on-one-machine) on 32 cores did 4,200 of 5,000 saves a second. The last build that was tried there did 1,500 with a p99 of 1.5 s.
 
 We do not know what binds. A profile on a busy machine, at 1,450 saves a second, had the storage servers at nine cores, which is about 100 µs for each message where the interval assumes 50. Each log had half a core, a quarter of that in waking its subscribers.
 To try next: a longer interval where cores are shared, and `crowd` with nodes kept for the pipeline. Nor do we know why the restart took 71 s.

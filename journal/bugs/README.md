@@ -39,6 +39,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [memory-budget-passed](memory-budget-passed.md) | A node can take more than `--memory` | open |
 | [no-certificate-revocation](no-certificate-revocation.md) | A leaked certificate of a client, an operator or a node works until it expires or the authority is changed | open |
 | [no-tls-trusts-everyone](no-tls-trusts-everyone.md) | Without TLS, whoever reaches a node's port was trusted as a node, including other users of the same machine | partly fixed |
+| [one-host-misses-its-tail](one-host-misses-its-tail.md) | Beyond memory, one host misses its targets for latency | open |
+| [wide-transactions-stay-slow](wide-transactions-stay-slow.md) | Transactions on many contended keys do not recover from a burst | open |
 | [one-certificate-many-clients](one-certificate-many-clients.md) | A plain client's certificate that is used from many hosts counts as many clients, and so gets many shares | open |
 | [declared-lost-is-forgotten](declared-lost-is-forgotten.md) | A machine that was declared lost as the controller changed is expected again, and holds up a salvage | open |
 | [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines hold 250,000 commits a second, but their backup falls behind | partly fixed |

@@ -1,0 +1,7 @@
+# one-host-misses-its-tail
+
+**As it stands:** open. With five times more data than memory, one host misses a p99 of 25 ms, and the median that S11 promises. No answer is wrong.
+
+**Found by** `ledgerline-bench real-conditions`. [The journal](../stretched-rounds.md#as-it-landed) has the stalls, and [the results](../../docs/results.md) the figures. Part of the median is the price of stretched rounds.
+
+**Test.** Only that benchmark shows it.
