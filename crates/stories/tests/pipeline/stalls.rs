@@ -216,3 +216,30 @@ fn shares_that_were_given_up_refuse_no_reader_for_long() {
         assert!(matches!(outcome, CommitOutcome::Committed(_)), "refused for nothing: {outcome:?}");
     });
 }
+
+/// Each reader also needs the frozen resolver. So the writer after it in its payload is ordered first.
+#[test]
+fn a_reader_loses_to_a_later_writer_of_its_own_payload_that_overtakes_it() {
+    on_wide_pipeline(async move |cluster, story, sender| {
+        let Generation { proxies, resolvers, .. } = &sender.generation;
+        let place = sender.lone_role(story, resolvers.iter().map(|it| &it.process.address));
+        let [frozen, other] = [place, (place + 1) % resolvers.len()].map(|it| &resolvers[it]);
+        let (proxy, version) = (&proxies[0].address, sender.read_version().await);
+        let pairs = join_all((0..8).map(async |pair| {
+            let key = [&other.begin[..], &[0, pair]].concat();
+            let reads = [&key[..]];
+            let reader = sender.commit(proxy, version, &reads, &frozen.begin);
+            join(reader, sender.commit(proxy, version, &[], &key)).await
+        }));
+        let machine = machine_at(cluster, &frozen.process.address);
+        let freeze = Misbehaviour::Pause.during(cluster, &machine, cluster.sleep(2 * PROMPT));
+
+        for ((reader, _), (writer, took)) in join(freeze, pairs).await.1 {
+            assert!(matches!(writer, CommitOutcome::Committed(_)) && took < PROMPT, "{writer:?}");
+            assert!(
+                matches!(reader, CommitOutcome::NotCommitted(Abort::Conflict(_))),
+                "{reader:?}"
+            );
+        }
+    });
+}
