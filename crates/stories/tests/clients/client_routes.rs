@@ -404,6 +404,7 @@ fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_any_si
 /// About one seed in a thousand failed, by the copies that one source sent. The seeds are the same for every `STORY_SEED`,
 /// so they are played only if that is not set.
 #[test]
+#[ignore = "it takes most of an hour of a core, so scripts/test-long plays it"]
 fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues() {
     if chosen_seed().is_none() {
         serve_large_commits_with_long_queues(616..5000, 2);
@@ -411,6 +412,7 @@ fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues() {
 }
 
 #[test]
+#[ignore = "it takes most of an hour of a core, so scripts/test-long plays it"]
 fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues_on_later_seeds() {
     if chosen_seed().is_none() {
         serve_large_commits_with_long_queues(5000..10_000, 2);
