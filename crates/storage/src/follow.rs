@@ -147,8 +147,8 @@ impl<'s> Follower<'s> {
         Ending::Trimmed
     }
 
-    /// To be called once the `next` batch has come, before that is applied.
-    async fn check_position(&self, next: Version) -> Result<(), NoEntry> {
+    /// To be called once the `next` batch has come, before that is applied. False if that must be read again.
+    async fn check_position(&self, next: Version) -> Result<bool, NoEntry> {
         let Shared { host, own, is_position_checked, changed, .. } = self.shared;
         let cluster_state = host.cluster_state().expect("it has named the logs");
         if let Some(ending) = self.ending_by_lineage(&cluster_state) {
@@ -156,12 +156,17 @@ impl<'s> Follower<'s> {
             return pending().await;
         }
         if !is_position_checked.get() && self.shared.lineage(&cluster_state).is_none() {
-            self.compare_with_logs(next, &cluster_state).await?;
+            // The logs of the store's own batch may be gone for good, and the branch point makes them needless.
+            // The recovery that decides it may drop what has come meanwhile.
+            let decided = host.wait_for_cluster_state(|it| self.shared.lineage(it).map(|_| None));
+            let compared = async { Some(self.compare_with_logs(next, &cluster_state).await) };
+            let Some(verdict) = race(compared, decided).await else { return Ok(false) };
+            verdict?;
         }
         is_position_checked.set(true);
         own.join_founding(host).await;
         changed.set(());
-        Ok(())
+        Ok(true)
     }
 
     /// To be called once the `next` batch has come. A store cannot go on without its own batch any more than
@@ -322,7 +327,9 @@ impl<'s> Follower<'s> {
                 self.shared.large_entry_since.set(None);
             }
             if !self.shared.is_of_own_founding() {
-                Box::pin(self.check_position(entries[0].batch_id.version)).await?;
+                if !Box::pin(self.check_position(entries[0].batch_id.version)).await? {
+                    return Ok(());
+                }
             } else if !self.shared.has_compared_position.get()
                 && Box::pin(self.is_of_other_run(entries[0].batch_id.version)).await?
             {
