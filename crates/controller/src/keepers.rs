@@ -16,6 +16,7 @@ use ledgerline_protocol::{
 
 use super::{
     kept_data::{Keepers, List},
+    known_nodes::machines_of,
     roster::{KnownNode, Member},
     state::Controller,
 };
@@ -43,6 +44,7 @@ impl Controller {
             {
                 saved = list;
             }
+            self.stored_keepers.replace(Some(machines_of(saved.values())));
             self.host.runtime.sleep(INTERVAL).await;
         }
     }

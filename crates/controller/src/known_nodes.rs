@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use ledgerline_client::{Database, Options, Result, Transaction};
-use ledgerline_protocol::{Address, Key, KeyRange, stored};
+use ledgerline_protocol::{Address, Key, KeyRange, Machine, stored};
 
 use super::{
     roster::{KnownNode, KnownNodes, Roster},
@@ -37,6 +37,7 @@ impl Controller {
             {
                 saved = Some(known.clone());
             }
+            self.stored_nodes.replace(saved.as_ref().map(|it| machines_of(it.values())));
             self.host.runtime.sleep(INTERVAL).await;
         }
     }
@@ -58,6 +59,10 @@ impl Controller {
             });
         }
     }
+}
+
+pub(super) fn machines_of<'a>(nodes: impl Iterator<Item = &'a KnownNode>) -> BTreeSet<Machine> {
+    nodes.map(|node| node.machine.clone()).collect()
 }
 
 pub fn key(address: &Address) -> Key {

@@ -70,8 +70,11 @@ impl Controller {
             return;
         }
         let cluster_state = self.cluster_state();
+        // The next controller would expect a machine that a stored list still names.
+        let lists = [self.stored_nodes.borrow(), self.stored_keepers.borrow()];
         self.lost.borrow_mut().retain(|machine| {
-            distribution.servers_in_use.iter().any(|server| server.machine == *machine)
+            lists.iter().any(|list| list.as_ref().is_none_or(|it| it.contains(machine)))
+                || distribution.servers_in_use.iter().any(|server| server.machine == *machine)
                 || cluster_state
                     .coordinators
                     .members

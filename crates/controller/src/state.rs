@@ -72,6 +72,9 @@ pub struct Controller {
     pub(super) is_fenced: Cell<bool>,
     /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
     pub(super) lost: RefCell<BTreeSet<Machine>>,
+    /// The machines that the stored lists of nodes and of keepers name, once each has been read.
+    pub(super) stored_nodes: RefCell<Option<BTreeSet<Machine>>>,
+    pub(super) stored_keepers: RefCell<Option<BTreeSet<Machine>>>,
     pub(super) assessment: RefCell<Assessment>,
     pub(super) distribution: RefCell<Option<Distribution>>,
     /// For each excluded machine, a revision of the cluster state since which it has been so without a break.
@@ -169,6 +172,8 @@ impl Controller {
             is_fenced: Cell::default(),
             peer_site: Signal::default(),
             lost: directives.lost.clone().into(),
+            stored_nodes: RefCell::default(),
+            stored_keepers: RefCell::default(),
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,
                 present_timeout: directives.failure_timeout,
