@@ -1,7 +1,17 @@
 //! `declare-lost` reaches only the nodes that are up.
 
-use ledgerline_sim::{faults::Misbehaviour, scenario::Scenario, untested, world::DiskImage};
-use ledgerline_stories::{SECOND, inspect::controller, stage};
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_protocol::status::NodeClass;
+use ledgerline_sim::{
+    cluster::Cluster, faults::Misbehaviour, scenario::Scenario, story::Story, untested,
+    world::DiskImage,
+};
+use ledgerline_stories::{
+    SECOND,
+    inspect::{controller, machine_at, status, view},
+    stage,
+};
 
 /// All but two machines lose their disks, and one of those two is down for a moment. The first are
 /// declared lost meanwhile, if `are_declared`, and start again empty. Then all machines are up.
@@ -82,5 +92,60 @@ fn three_machines_go_on_if_only_one_that_has_returned_remembers_a_declaration() 
             lost.iter().for_each(|machine| cluster.restore_power(machine));
             story.within(40 * SECOND, "commit", story.commit()).await.unwrap();
         });
+    });
+}
+
+/// A machine that only the stored list of nodes names is declared lost. It must not be expected after `sequel`.
+fn declare_idle_machine_lost(
+    delay: Duration,
+    sequel: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
+    let mut scenario = Scenario::calm(12);
+    scenario.machines[5..].fill(vec![NodeClass::Storage]);
+    stage(scenario, async move |cluster, story| {
+        let idle = status(story).await.nodes.into_iter().rfind(|node| node.roles.is_empty());
+        let address = idle.unwrap().info.process.address;
+        let lost = machine_at(cluster, &address);
+        cluster.take_down(&lost.nodes[0]);
+        cluster.sleep(3 * SECOND + delay).await;
+        let (rpc, name) = (story.operator.database.rpc(), lost.name.clone());
+        untested::declare_lost(rpc, &cluster.file(), name).await.unwrap();
+        sequel(cluster, story).await;
+        cluster.sleep(10 * SECOND).await;
+        assert!(!status(story).await.unheard.contains(&address), "it is expected again");
+    });
+}
+
+/// The controller stores the list twice a second, and may be gone before it next does.
+#[test]
+fn a_declaration_outlives_a_controller_that_has_yet_to_store_it() {
+    ledgerline_stories::play_in_parallel(0..10, |tenths| {
+        declare_idle_machine_lost(SECOND * tenths as u32 / 10, async |cluster, story| {
+            cluster.sleep(SECOND / 3).await;
+            cluster.cut_power(&controller(cluster, story));
+        });
+    });
+}
+
+/// Known issue: declared-lost-is-forgotten. While the list's stores are frozen, a generation ends, and then all
+/// coordinators restart. The other nodes have been told, and run throughout.
+#[test]
+#[should_panic(expected = "it is expected again")]
+fn a_declaration_outlives_the_election_of_a_node_that_has_restarted_since() {
+    declare_idle_machine_lost(Duration::ZERO, async |cluster, story| {
+        let view = view(story);
+        let restart = |address| {
+            let node = &machine_at(cluster, address).nodes[0];
+            cluster.take_down(node);
+            cluster.bring_up(node);
+        };
+        let stores = view.map_holders.iter().flat_map(|it| machine_at(cluster, it).processes());
+        let stores = Vec::from_iter(stores);
+        stores.iter().for_each(|store| store.pause());
+        restart(&view.cluster_state.generation.as_ref().unwrap().sequencer.address);
+        cluster.sleep(3 * SECOND).await;
+        view.cluster_state.coordinators.addresses().for_each(restart);
+        cluster.sleep(3 * SECOND).await;
+        stores.iter().for_each(|store| store.resume());
     });
 }

@@ -1,6 +1,6 @@
 //! Stories in which a backup, a feed or a store meets another history than its own.
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
@@ -933,6 +933,77 @@ fn a_recovery_is_not_forced_while_the_only_stores_of_some_keys_need_a_retired_lo
         cluster.sleep(5 * SECOND).await;
         assert_eq!(get(&force_recovery(cluster).await).await, "kept");
     });
+}
+
+/// A store restarts at the very last batch of the retired logs, which are off for good. It needs nothing from them.
+/// Stores write only every few seconds, so the same seed is played with a later move until the two coincide.
+#[test]
+fn a_store_whose_last_batch_is_the_retired_logs_last_follows_a_forced_recovery_without_them() {
+    let mut scenario = Scenario::calm(17);
+    scenario.machines[..14].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[14..].fill(vec![NodeClass::Storage]);
+    let delay = Rc::new(Cell::new(Some(SECOND)));
+    for _ in 0..20 {
+        let Some(wait) = delay.get() else { return };
+        let next = delay.clone();
+        let report = run(seed(), scenario.clone(), async move |cluster, history| {
+            let first = cluster.nodes().into_iter().take(5);
+            cluster.set_seeds(&Vec::from_iter(first.map(|node| node.address.clone())));
+            let story = Story::found(cluster.clone(), history).await?;
+            story.heal().await?;
+            let plot = force_with_stores_at_the_end_of_retired_logs(&cluster, &story, wait);
+            let excess = story.within(90 * SECOND, "go on from a forced recovery", plot).await?;
+            // An idle cluster has four batches a second.
+            next.set((excess > 0).then(|| wait + SECOND * excess as u32 / 5));
+            Ok(())
+        });
+        assert_eq!(report.violation, None);
+    }
+    assert_eq!(delay.get(), None, "no store stopped at that batch");
+}
+
+/// The logs move after `wait`. Returns by how many batches the nearest store's disk has passed their last, and
+/// forces a recovery only if by none.
+async fn force_with_stores_at_the_end_of_retired_logs(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    wait: Duration,
+) -> u64 {
+    let (database, retired) = (&story.operator.database, logs(cluster, story).await);
+    set(database, "kept").await;
+    cluster.sleep(wait).await;
+    let exclude = Configure::Exclude(retired.iter().map(|it| it.name.clone()).collect());
+    configure(database.rpc(), &cluster.file(), exclude).await.unwrap();
+    while current_logs(cluster, story).iter().any(|log| retired.iter().any(|it| it.id == log.id)) {
+        cluster.sleep(SECOND / 100).await;
+    }
+    let view = database.view().get().unwrap();
+    let last = view.cluster_state.generation.as_ref().unwrap().logs.first.previous();
+    let stop = async |store: Rc<Machine>| loop {
+        let holdings = database.rpc().call(&store.nodes[0].address, &Holdings::ALL).await.unwrap();
+        let durable = holdings.stores[0].durable.number;
+        if durable >= last {
+            cluster.cut_power(&store);
+            return (durable.since(last), store);
+        }
+        cluster.sleep(SECOND / 100).await;
+    };
+    let stopped = join_all(cluster.machines().split_off(14).into_iter().map(stop)).await;
+    let excess = stopped.iter().map(|it| it.0).min().unwrap();
+    if excess > 0 {
+        return excess;
+    }
+    let current = current_logs(cluster, story);
+    retired.iter().for_each(|log| cluster.cut_power(log));
+    for log in &current[..3] {
+        cluster.cut_power(log);
+        put_in(log, &DiskImage::default());
+        cluster.restore_power(log);
+    }
+    stopped.iter().filter(|it| it.0 == 0).for_each(|(_, store)| cluster.restore_power(store));
+    cluster.sleep(5 * SECOND).await;
+    assert_eq!(get(&force_recovery(cluster).await).await, "kept");
+    0
 }
 
 /// Known issue: forced-waits-for-retired-logs. The running stores have those commits in memory.
