@@ -42,7 +42,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [one-host-misses-its-tail](one-host-misses-its-tail.md) | Beyond memory, one host misses its targets for latency | open |
 | [wide-transactions-stay-slow](wide-transactions-stay-slow.md) | Transactions on many contended keys do not recover from a burst | open |
 | [one-certificate-many-clients](one-certificate-many-clients.md) | A plain client's certificate that is used from many hosts counts as many clients, and so gets many shares | open |
-| [declared-lost-is-forgotten](declared-lost-is-forgotten.md) | A machine that was declared lost as the controller changed is expected again, and holds up a salvage | open |
+| [declared-lost-is-forgotten](declared-lost-is-forgotten.md) | A machine that was declared lost as the controller changed was expected again, and held up a salvage. If coordinators restart before the cluster can commit, it still is | partly fixed |
 | [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines hold 250,000 commits a second, but their backup falls behind | partly fixed |
 | [power-cut-waits-for-one-machine](power-cut-waits-for-one-machine.md) | After a power cut of all machines, one absent coordinator or log keeps the cluster down until `declare-lost` | a limit |
 | [promises-list-incomplete](promises-list-incomplete.md) | The list of promises lacked 95, and several had been narrowed to fit a bug | fixed |

@@ -1,14 +1,28 @@
 # declared-lost-is-forgotten
 
-**As it stands:** open, and its cause is not established. After a change of controller, a machine that was declared lost can be expected again. `status` then lists it, and `salvage load` refuses on its account. Nothing is lost.
+**As it stands:** partly fixed. A declaration of loss is only in memory until the cluster can commit. If the next controller has restarted since, or the command did not reach the present one, the machine is expected again. `status` then lists it, and `salvage load` refuses until the command is repeated. Nothing is lost.
 
-**Found by** `ledgerline-sim --seed 770012147` and `--seed 1799597699364565`, at 208e7036. That is two of about 26,000 fresh seeds, so **it should fail about one run of CI in five.** No story shows it yet.
+**Found by** two of about 26,000 fresh seeds, at 208e7036.
 
-**What is known.** In the first seed, two machines are destroyed at 0.3 s and declared lost at 3.25 s. Controllers change at 3.7, 5.4 and 28.5 s. At 47 s the status has both as `unheard`, and no machine as declared lost.
-
-| tried, and not kept | result |
+| seed | what the trace shows |
 |---|---|
-| The controller keeps a declaration while the stored list of nodes names its machine | Both seeds ran as before, to the same hash |
-| `salvage` passes over an unheard node that is neither in `missing` nor a server in use | The same. So they are in `missing` or in use, or the status waits for something |
+| 770012147 | Two machines are declared lost at 3.25 s, while shards have no copy. All nodes restart between 3.31 and 3.57 s. The runbook already named that case |
+| 1799597699364565 | One is declared lost at 7.91 s. The recovery ends at 8.16 s, and storage is still behind. All five nodes that were told then stop, and the controller is elected again with an empty memory. The runbook promised too much here |
 
-Look next at how a node enters `Roster::unheard` and `Roster::missing` again, and whether the declaration reached the controller at all.
+**Cause.** A declaration lasts by striking its machine from the stored lists of nodes and keepers. Until then it lives in the directives, which a controller inherits from its own node and then sends to all others.
+Nodes pass declarations on among themselves only until the next generation.
+
+**Fixed.** Neither seed shows this, but a story does. The controller dropped a declaration within 200 ms if no shard or coordinator named the machine, and stored the lists only within 500 ms.
+So one change of controller was enough, with no restart. It now keeps the declaration while a stored list names the machine, or is unread.
+The test is `a_declaration_outlives_a_controller_that_has_yet_to_store_it`.
+
+**The simulator's check was changed,** and that is why both seeds pass. It took every declaration as lasting. It now allows a repeat if the machine is expected again before any status has shown the declaration stored,
+and a node has missed the command or has stopped since. That is weaker in that window. `a_declaration_outlives_the_election_of_a_node_that_has_restarted_since` holds the old demand, as a known failure.
+
+| option | why not |
+|---|---|
+| Each node keeps declarations on disk | An old disk would bring back one that has expired |
+| Any node tells a new controller what it remembers | So could a node that was cut off while the machine joined again. A stale declaration lets fallback servers drop shards, and hides rows that are set aside. To forget costs only a repeated command |
+| `salvage` passes over an unheard node that is neither in `missing` nor a server in use | Tried as a guess, and both seeds ran as before |
+
+A whole fix would name the lost *disks*, which never come back, and could then be stored and passed on freely. It needs a new stored format, and a way to learn their ids while the cluster is down.

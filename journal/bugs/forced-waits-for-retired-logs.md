@@ -19,7 +19,13 @@ If the stores were off while it looked, or neither a controller nor the operator
 
 **Tests.** `a_history_is_not_chosen_while_its_stores_need_a_retired_log_that_is_off`, `a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers`, `a_recovery_is_not_forced_while_the_only_stores_of_some_keys_need_a_retired_log_that_is_off` and `a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one`.
 
+**A store at the very end of the retired logs** needs no batch of theirs, so the command rightly goes ahead. `--seed 1799599492509513` then hung all the same, at 6002e73c: the shard map's only store was at batch 1,056, and the next logs began at 1,057.
+Its next batch came before the recovery had decided the branch point, so it asked the silent logs for its *own* batch, and went on asking once that point was known. The message about a superseded history was only the old operator's, and misled.
+The question now ends when the branch point is decided, and the store reads its next batches again. To refuse instead would have given up a cluster that can be recovered.
+The test is `a_store_whose_last_batch_is_the_retired_logs_last_follows_a_forced_recovery_without_them`.
+
 **What is left.** If those logs are gone for good, the cluster cannot go on, although running stores have the batches in memory.
+By reading only: a store at that last batch which restarts again, after it has joined the new founding and before it has written another batch, asks those logs in `is_of_other_run`, and waits.
 
 **Options that lost,** both by reading.
 - A cursor that counts lost logs as refusing would only end the wait, and leave the stores before the gap.
