@@ -104,6 +104,8 @@ pub struct Assessment {
     pub failure_timeout: Duration,
     /// What the failure timeout would be, but for delays that are over.
     pub present_timeout: Duration,
+    /// When commits were last stuck. A new controller has seen none flow.
+    pub last_stuck: Instant,
     /// As in the directives.
     pub payload_room_bytes: usize,
     pub load_percent: u8,
@@ -177,6 +179,7 @@ impl Controller {
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,
                 present_timeout: directives.failure_timeout,
+                last_stuck: now,
                 payload_room_bytes: directives.payload_room_bytes,
                 load_percent: directives.load_percent,
                 stream_interval: directives.stream_interval,
