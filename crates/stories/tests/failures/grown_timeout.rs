@@ -234,3 +234,19 @@ fn a_recovery_does_not_wait_for_a_new_log_by_a_timeout_that_has_shrunk_since() {
     };
     play_in_parallel(0..10, |seed| stage_at_length_on(seed, Scenario::calm(5), incident));
 }
+
+#[test]
+fn a_sequencer_that_freezes_just_after_an_election_does_not_get_the_grown_timeout() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        freeze_in_turns(cluster, story).await;
+        cluster.sleep(6 * SECOND).await;
+        assert!(status(story).await.failure_timeout > 2 * SECOND, "the timeout has shrunk again");
+        cluster.take_down(&controller(cluster, story).nodes[0]);
+        cluster.sleep(3 * SECOND / 2).await;
+        story.commit().await;
+        let began = cluster.timeline().now();
+        Misbehaviour::Pause.during(cluster, &front(cluster, story), story.commit()).await;
+        let pause = cluster.timeline().now() - began;
+        assert!(pause < 2 * SECOND, "commits paused for {pause:?}");
+    });
+}
