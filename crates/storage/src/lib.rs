@@ -445,7 +445,7 @@ impl Storage {
 
     async fn live(&self, may_found: bool) -> Result<Ending, Ending> {
         let own = self.stores.live().await?;
-        let metadata = persist::open(&self.host.halt, &*self.engine).await?;
+        let mut metadata = persist::open(&self.host.halt, &*self.engine).await?;
         self.stores.look_for_leftovers().await;
         self.state.replace(State::Opening(None));
         let manifest = match &metadata {
@@ -453,6 +453,8 @@ impl Storage {
             None => {
                 let manifest = self.first_manifest(may_found).await;
                 own.join_founding(&self.host).await;
+                metadata =
+                    founder::write_first_store(&manifest, &*self.engine, &*self.disk).await?;
                 manifest
             }
         };
@@ -472,10 +474,7 @@ impl Storage {
                 server.shared.store.borrow_mut().load_last_snapshot(row);
             }
             self.state.replace(State::Serving(server.clone()));
-            let (noted, disk) = (server.clone(), self.disk.clone());
-            tasks.spawn(
-                async move { founder::note_store(&noted.shared, &noted.persister, disk).await },
-            );
+            tasks.spawn(founder::note_store(self.host.clone(), self.disk.clone()));
             let is_copying_halted = self.quarantine.is_copying_halted.clone();
             server.run(&self.database, metadata, &self.assignment, is_copying_halted).await
         })
