@@ -1,6 +1,6 @@
 //! All owners of a shard run without their volumes, which may return.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use ledgerline_client::{Transaction, admin::WriteOff};
 use ledgerline_protocol::{Process, messages::control::Configure, status::NodeClass};
@@ -9,6 +9,7 @@ use ledgerline_runtime::race;
 use ledgerline_sim::{
     backup::BackupDrill,
     cluster::{Cluster, Machine},
+    run::run,
     scenario::Scenario,
     story::Story,
     untested::CarryOut,
@@ -67,22 +68,41 @@ fn stores_that_were_not_mounted_for_minutes_catch_up_with_all_that_was_committed
 /// The logs still reach back to the first commit, so the three could rebuild their stores where the mounts hide them.
 #[test]
 fn founders_that_run_without_their_volumes_in_a_young_cluster_lose_nothing_when_those_return() {
+    stage_at_length_on(seed(), three_founders(), async |cluster, story| {
+        unmount_the_founders_after(cluster, story, 15 * SECOND).await;
+    });
+}
+
+/// No commit has reached a store's disk yet.
+#[test]
+fn founders_that_restart_without_their_volumes_in_the_first_seconds_lose_nothing_either() {
+    let report = run(seed(), three_founders(), async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        let incident = unmount_the_founders_after(&cluster, &story, SECOND);
+        story.within(300 * SECOND, "get through the incident", incident).await
+    });
+    assert_eq!(report.violation, None);
+}
+
+fn three_founders() -> Scenario {
     let mut scenario = Scenario::calm(5);
     scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
-    stage_at_length_on(seed(), scenario, async |cluster, story| {
-        let set = async |transaction: Transaction| {
-            transaction.set("kept", "yes");
-            Ok(())
-        };
-        story.operator.database.run(set).await.unwrap();
-        cluster.sleep(15 * SECOND).await;
-        let founders = &cluster.machines()[..3];
-        let volumes = swap_stores(cluster, founders, &[(); 3].map(|()| DiskImage::default()));
-        cluster.sleep(TIME_LIMIT).await;
-        swap_stores(cluster, founders, &volumes);
-        expect_row(story).await;
-        story.heal().await.unwrap();
-    });
+    scenario
+}
+
+async fn unmount_the_founders_after(cluster: &Rc<Cluster>, story: &Story, time: Duration) {
+    let set = async |transaction: Transaction| {
+        transaction.set("kept", "yes");
+        Ok(())
+    };
+    story.operator.database.run(set).await.unwrap();
+    cluster.sleep(time).await;
+    let founders = &cluster.machines()[..3];
+    let volumes = swap_stores(cluster, founders, &[(); 3].map(|()| DiskImage::default()));
+    cluster.sleep(TIME_LIMIT).await;
+    swap_stores(cluster, founders, &volumes);
+    expect_row(story).await;
+    story.heal().await.unwrap();
 }
 
 /// Leaves every disk less room than an idle cluster's logs take in a minute. Then waits for longer than the
