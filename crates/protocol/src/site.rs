@@ -24,12 +24,17 @@ use crate::{
 };
 
 const FEED_HOLDS: KeyRange = KeyRange::of_static(b"\xff/holds/feed/", b"\xff/holds/feed0");
+/// The sites that were detached out of reach. A key goes on with the attachment, in 8 bytes. Its value is that site's
+/// cluster file.
+pub const UNSUSPENDED: KeyRange =
+    KeyRange::of_static(b"\xff/standby/unsuspended/", b"\xff/standby/unsuspended0");
 /// The keys that a standby gets from its primary, in order. All others are each site's own.
-pub static MIRRORED: [KeyRange; 5] = [
+pub static MIRRORED: [KeyRange; 6] = [
     KeyRange::USER,
     FEED_HOLDS,
     KeyRange::of_static(b"\xff/metadataVersion", b"\xff/metadataVersion\0"),
     RESTORE_NOTICES,
+    UNSUSPENDED,
     KeyRange::of_static(b"\xff/tenants-stamp", b"\xff/tenants0"),
 ];
 /// At a standby that is being seeded: its attachment in 8 bytes, and then the first key that it lacks.

@@ -318,20 +318,27 @@ impl SiteAdmin {
         self.release_witness(&site).await.or_else(|why| is_forced.then_some(()).ok_or(why))?;
         let is_safe = self.suspend_tenants_of_peer(&site).await;
         self.change(SiteChange::Detach { attachment: site.attachment }, CHANGE_TIMEOUT).await?;
-        self.write(|tx| tx.clear(holds::key(holds::STANDBY))).await?;
         if !is_safe {
             self.note_unsuspended_peer(&site).await?;
         }
+        self.write(|tx| tx.clear(holds::key(holds::STANDBY))).await?;
         Ok(if is_safe { Detached::Cleanly } else { Detached::WithOldRights })
     }
 
-    /// Says whether that site is known to serve no tenant now.
+    /// Says whether that site is known to serve no tenant now, and tries to note it if not.
     async fn suspend_tenants_of_peer(&self, site: &Site) -> bool {
         let (Some(peer), database) = (self.peer(site), self.database()) else { return true };
         // The other site may still have tenants when this one has revoked them all.
         let stamp = self.runtime.timeout(VIEW_TIMEOUT, database.run(|tx| tx.get(STAMP_KEY)));
-        matches!(stamp.await, Ok(Ok(None)))
-            || peer.suspend_as_detached(site.attachment).await.is_ok()
+        let stamp = stamp.await;
+        let is_safe = matches!(stamp, Ok(Ok(None)))
+            || peer.suspend_as_detached(site.attachment).await.is_ok();
+        // The command may end just after the detachment, which forgets that site. But a primary that nobody confirms
+        // commits nothing until then.
+        if !is_safe && matches!(stamp, Ok(Ok(_))) {
+            _ = self.runtime.timeout(VIEW_TIMEOUT, self.note_unsuspended_peer(site)).await;
+        }
+        is_safe
     }
 
     /// Suspends the tenants of this site, whose primary gives up that `attachment` and so tells it of no more

@@ -1,15 +1,12 @@
 //! The sites that were out of reach when they were detached. Each serves tenants by its old table until it is told.
 //!
-//! The primary keeps a record of each, so that no later revocation is called complete meanwhile.
+//! The primary keeps a record of each, so that no later revocation is called complete meanwhile. A later standby
+//! gets the records, since it may become the primary.
 
-use ledgerline_protocol::{KeyRange, site::Site};
+use ledgerline_protocol::site::{Site, UNSUSPENDED};
 
 use super::{Result, SiteAdmin, refuse};
 use crate::{ClusterFile, Transaction};
-
-/// A key goes on with the attachment, in 8 bytes. Its value is that site's cluster file.
-const UNSUSPENDED: KeyRange =
-    KeyRange::of_static(b"\xff/standby/unsuspended/", b"\xff/standby/unsuspended0");
 
 impl SiteAdmin {
     /// Tries again to suspend the tenants of each such site. Returns those that may still serve any.
@@ -22,7 +19,13 @@ impl SiteAdmin {
             let Some((attachment, file)) = attachment.zip(file) else {
                 return refuse("the record of a detached site is damaged");
             };
-            match Self::new(&self.runtime, (&file).into()).gives_up_old_rights(attachment).await {
+            let own = self.own_record().await?;
+            if own.attachment == attachment && own.peer.is_some() {
+                // The detachment has not come about, so that site still hears of revocations.
+                continue;
+            }
+            let other = Self::new(&self.runtime, (&file).into());
+            match file.id == self.remote.id || other.gives_up_old_rights(attachment).await {
                 true => self.write(|tx| tx.clear(key.clone())).await?,
                 false => left.push(file),
             }
