@@ -1,7 +1,7 @@
 //! No change of sites gives a revoked tenant its rights back unasked.
 
-use ledgerline_client::{Database, Options, Result, Value, admin::Detached};
-use ledgerline_protocol::{Trust, tenants::APPROVAL_KEY};
+use ledgerline_client::{Database, Options, Result, Transaction, Value, admin::Detached};
+use ledgerline_protocol::{Trust, site::UNSUSPENDED, tenants::APPROVAL_KEY};
 use ledgerline_runtime::race;
 
 use ledgerline_stories::{
@@ -155,6 +155,85 @@ fn a_primary_remembers_a_site_that_was_detached_out_of_reach_until_it_has_suspen
             assert_revocation_lasts(&sites).await;
         });
     }
+}
+
+/// Ends the command as soon as the primary has no standby.
+async fn detach_and_end_early(sites: &Sites) {
+    let (admin, database) = (sites.admin(0), sites.local(0, Trust::Operator));
+    let is_paired =
+        || database.view().get().is_none_or(|it| it.cluster_state.site().unwrap().peer.is_some());
+    let detached = async {
+        while is_paired() {
+            sites.sleep(SECOND / 10_000).await;
+        }
+    };
+    race(detached, async { panic!("the command has ended: {:?}", admin.detach(false).await) })
+        .await;
+}
+
+#[test]
+fn a_primary_remembers_a_detached_site_although_the_command_is_interrupted() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        attach_with_tenants(&sites).await;
+        sites.cut_power(1);
+        detach_and_end_early(&sites).await;
+        let admin = sites.admin(0);
+        sites.persist(async || admin.detach(false).await).await;
+        assert_eq!(admin.suspend_detached_sites().await.unwrap().len(), 1, "it is forgotten");
+    });
+}
+
+#[test]
+fn a_detachment_that_does_not_come_about_suspends_nobody_later() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let [primary, _] = attach_with_tenants(&sites).await;
+        sites.cut_power(1);
+        let (admin, system) = (sites.admin(0), primary.with_options(Options::system()));
+        // What the command has done by the time that it asks for the change.
+        let site = sites.record(0).await;
+        let key = [&UNSUSPENDED.begin[..], &site.attachment.to_be_bytes()].concat();
+        let note = async |tx: Transaction| {
+            tx.set(key.clone(), sites.clusters[1].file().to_string());
+            Ok(())
+        };
+        system.run(note).await.unwrap();
+        sites.restore_power(1);
+        sites.until_ready(1).await;
+        assert_eq!(admin.suspend_detached_sites().await.unwrap(), []);
+        assert_eq!(read_as(&sites, 1, "kept").await, Ok(None));
+    });
+}
+
+#[test]
+fn a_later_standby_that_takes_over_remembers_a_site_that_was_detached_out_of_reach() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        attach_with_tenants(&sites).await;
+        sites.cut_power(1);
+        sites.admin(0).detach(false).await.unwrap();
+        let later = Sites::of(vec![cluster.clone(), cluster.start_another(5)]);
+        later.sleep(SECOND / 2).await;
+        later.found(1).await;
+        later.attach(1).await;
+        later.persist(async || later.admin(1).switch_over().await).await;
+        let left = later.admin(1).suspend_detached_sites().await.unwrap();
+        assert_eq!(Vec::from_iter(left.iter().map(|it| it.id)), [sites.clusters[1].file().id]);
+    });
+}
+
+#[test]
+fn a_detached_site_that_is_attached_again_and_takes_over_does_not_wait_for_itself() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        attach_with_tenants(&sites).await;
+        detach_while_off(&sites).await;
+        sites.attach(1).await;
+        sites.persist(async || sites.admin(1).switch_over().await).await;
+        assert_eq!(sites.admin(1).suspend_detached_sites().await.unwrap(), []);
+        assert_eq!(read_as(&sites, 1, "kept").await, Ok(None));
+    });
 }
 
 #[test]
