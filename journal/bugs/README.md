@@ -22,6 +22,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [late-log-drops-parts](late-log-drops-parts.md) | After a forced recovery, a returning log erased the parts of dropped commits | fixed |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit could be too old on every attempt | partly fixed |
+| [load-refuses-at-once](load-refuses-at-once.md) | `salvage load` was refused on a healthy cluster, because a node was replacing its store at that moment | fixed |
 | [lone-map-holder-hangs-client](lone-map-holder-hangs-client.md) | A client waited for good for the only holder of the shard map that was up, if its disk hung | fixed |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |

@@ -5,14 +5,14 @@
 //! One that was started empty in between would hide them all. Where that is in doubt, the named store is read,
 //! and the other only keeps out the values that it may have overwritten.
 
-use std::{collections::BTreeSet, future::ready, pin::pin};
+use std::{collections::BTreeSet, future::ready, pin::pin, time::Duration};
 
 use futures::TryStreamExt;
 use ledgerline_protocol::{
     Key, KeyRange, Version,
     messages::{control::GetStatus, storage::StoreHoldings},
     shard_map::WrittenOff,
-    status::{Role, health::set_aside},
+    status::{Role, Status, health::set_aside},
 };
 use ledgerline_rpc::Rpc;
 
@@ -21,6 +21,10 @@ use crate::{
     Database, Options,
     admin::requests::{AdminError, call},
 };
+
+/// A node also opens a store in the ordinary course, as when it has given up its last shard.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+const SETTLING_POLL: Duration = Duration::from_millis(100);
 
 pub(super) struct Part {
     pub range: KeyRange,
@@ -116,7 +120,7 @@ async fn in_reach(
     rpc: &Rpc,
     named: &SetAsideStore,
 ) -> Result<Vec<(SetAsideStore, StoreHoldings)>, AdminError> {
-    let status = call(rpc, &named.node, &GetStatus { forwarded: false }).await?;
+    let status = status_once_stores_settle(rpc, named).await?;
     if !status.nodes.iter().any(|node| node.roles.contains(&Role::Controller)) {
         let reason = "the cluster has no controller to say which nodes have newer stores";
         return Err(AdminError::Rejected(reason.into()));
@@ -139,6 +143,22 @@ async fn in_reach(
         stores.extend(SetAsideStore::list(rpc, node).await?);
     }
     Ok(stores)
+}
+
+/// Asks again for a moment while the only nodes in the way are running.
+async fn status_once_stores_settle(rpc: &Rpc, named: &SetAsideStore) -> Result<Status, AdminError> {
+    let deadline = rpc.runtime().now() + SETTLING_TIME;
+    loop {
+        let status = call(rpc, &named.node, &GetStatus { forwarded: false }).await?;
+        let up = status.nodes.iter().filter(|it| it.down_for.is_none());
+        let up = BTreeSet::from_iter(up.map(|it| &it.info.process.address));
+        let unasked = SetAsideStore::unasked(&status);
+        let may_settle = !unasked.is_empty() && unasked.keys().all(|at| up.contains(at));
+        if !may_settle || rpc.runtime().now() >= deadline {
+            return Ok(status);
+        }
+        rpc.runtime().sleep(SETTLING_POLL).await;
+    }
 }
 
 async fn write_offs(database: &Database) -> Result<Vec<WrittenOff>, AdminError> {
