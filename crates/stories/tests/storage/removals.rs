@@ -15,6 +15,7 @@ use ledgerline_sim::{
     scenario::Scenario,
     story::Story,
     untested,
+    world::DiskTrouble,
 };
 use ledgerline_stories::{
     SECOND,
@@ -226,6 +227,33 @@ fn no_store_is_loaded_while_a_newer_one_has_yet_to_be_set_aside() {
         }
         while store.load(database, KeyRange::USER).await.is_err() {}
         assert_eq!(database.run(|tx| tx.get("kept")).await, Ok(Some("newer".into())));
+    });
+}
+
+#[test]
+fn a_load_waits_for_a_node_that_is_about_to_have_opened_its_store() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        cluster.sleep(12 * SECOND).await;
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        let store = first_to_return(cluster, story, &owners[0]).await;
+        for absent in &owners[1..] {
+            declare_lost(cluster, story, absent).await;
+        }
+        let node = &spares[0].nodes[0];
+        cluster.take_down(node);
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 10)));
+        cluster.bring_up(node);
+        let is_opening = |why: &&str| why.contains("opening");
+        while !SetAsideStore::unasked(&status(story).await)
+            .get(&node.address)
+            .is_some_and(is_opening)
+        {}
+        let load = store.load(&story.operator.database, KeyRange::USER);
+        let mend = async {
+            cluster.sleep(SECOND / 5).await;
+            node.drive.borrow().set_trouble(None);
+        };
+        assert_eq!(futures::join!(load, mend).0.unwrap().written, 1);
     });
 }
 
