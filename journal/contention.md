@@ -1,6 +1,6 @@
 # Contention that ends, and keys that everybody reads
 
-**As it stands:** a claim waits in one line at a time and holds nothing meanwhile. A turn brings its key's value. A client has the values of its read-hot keys proven, and does not read them. **In the one run on real processes, wide transactions still did not recover** ([below](#on-real-processes)). No target has been measured on a quiet machine.
+**As it stands:** a claim waits in one line at a time and holds nothing meanwhile. A turn brings its key's value. A client has the values of its read-hot keys proven, and does not read them. Retries that get no turn run [sixteen at a time](#the-backlog-outside-the-lines) in each client.
 [Hot ranges](hot-ranges.md) has the earlier history of turns.
 
 ## The lines sustained an overload
@@ -98,3 +98,26 @@ Sixteen nodes 1 ms apart, through the C API, on 32 idle threads. The builds took
 | the same after a pause of the sequencer, of 6,000 | 314 / 252 / 548 | **390 / 468 / 369** |
 
 The pause followed the burst, and five of its six runs had collapsed before it. So that row says nothing of a failover by itself.
+
+## The backlog outside the lines
+
+The lines hold about 6,000 claims of ten keys. Each of the rest tried again without a turn, about once a second, and their reads made every attempt slow.
+With λ commits a second, an attempt of T seconds survives with a chance of exp(-λT/100). At a second, that leaves a few hundred commits, which is what we saw. The first story's backlog fitted the lines, so it could not show this.
+
+So the window of retries that we had rejected is needed after all, but only for those without a turn. One for all retries would let a hot key's line fill it, and hold up every other key (argued).
+
+Five nodes and four clients on eight busy cores, with TLS, through the C API. The rate is tripled for one second. One run each:
+
+| offered a second | window | commits a second, 5 to 15 s after the burst | their median, ms |
+|---|---|---|---|
+| 4,000 | none | 3,188, and 846 in the last two seconds | 2,150 |
+| | **16** | 4,004 | 13 |
+| 5,000, which is more than that machine did before the burst in three runs of four | none | 396 | 9,035 |
+| | 4 | 4,305 | 172 |
+| | **16** | 3,978 | 297 |
+| | 64 | 3,694 | 926 |
+
+Four may be as good. We took sixteen for clients that are far away, or cannot reach a resolver, since the window bounds their retries too.
+
+In the story, a burst of 12,000 has a median of 1.5 s in the sixth second after it without the window, and 23 ms with it.
+**Not explained:** with or without, that story's median settles at about 100 ms from its twelfth second, for 16 before the burst, at the full rate. No role has moved. Thousands of small clients still have no window that binds.

@@ -15,7 +15,7 @@
 //! | `read_queue` | the reads that are ready to be sent, each a `request` with its `reply` |
 //! | `hot_values` | the values of keys that are read again and again. `hot_reads` finds those, for `dispatch` |
 //! | `departures` | the commits that wait for the next round of read versions |
-//! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
+//! | `read_versions` | the transactions that wait to begin, in `waiting`'s order, for `turns`, or for the `retry_window` |
 //! | `commits` | the commits in doubt |
 //! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
 //! | `watches` | the watches that wait, of which equal ones share a request |
@@ -42,6 +42,7 @@ mod read_versions;
 mod reply;
 mod reporter;
 mod request;
+mod retry_window;
 mod server;
 mod shard_map;
 mod storage;
@@ -179,6 +180,7 @@ impl Cluster {
             self.read_versions.serve_rounds(Priority::Batch).boxed(),
             self.read_versions.serve_rounds(Priority::Normal).boxed(),
             self.read_versions.serve_rounds(Priority::System).boxed(),
+            self.read_versions.retry_window.serve(self.pipeline.runtime()).boxed(),
             dispatch::send_reads(&self.storage).boxed(),
             self.shard_map.serve_lookups().boxed(),
         ];

@@ -37,6 +37,7 @@ use super::{
     hot_values::HotProbes,
     pipeline::{Pipeline, Proxies},
     read_queue::{Answer, Outcome, Probing, ReadQueue},
+    retry_window::{Permit, RetryWindow},
     stretch::Stretch,
     turns::{Turn, TurnWait, await_turn},
     waiting::{Round, Span, Waiting},
@@ -64,7 +65,14 @@ const HEDGE: Duration = Duration::from_millis(20);
 pub(crate) enum ReadVersion {
     Given(Version),
     Asked(Arc<Answer>),
-    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Turn>)>>),
+    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Admitted>)>>),
+}
+
+/// How an attempt got to run after a conflict.
+#[derive(Clone)]
+pub(crate) enum Admitted {
+    Turn(Turn),
+    Window(Permit),
 }
 
 impl ReadVersion {
@@ -112,12 +120,24 @@ impl ReadVersion {
     /// What `key` holds at this version, if that has come with a turn.
     pub fn value_from_turn(&self, key: &[u8]) -> Option<Option<Value>> {
         let Self::InTurn(called) = self else { return None };
-        let (Ok(version), Some(turn)) = called.peek()? else { return None };
+        let (Ok(version), Some(Admitted::Turn(turn))) = called.peek()? else { return None };
         turn.value_at(*version, key)
     }
 
     pub fn holds_turn(&self) -> bool {
-        matches!(self, Self::InTurn(called) if called.peek().is_some_and(|(_, it)| it.is_some()))
+        matches!(self.admitted(), Some(Admitted::Turn(_)))
+    }
+
+    /// A program may keep a transaction for long after its commit.
+    pub fn on_attempt_ended(&self) {
+        if let Some(Admitted::Window(permit)) = self.admitted() {
+            permit.give_back();
+        }
+    }
+
+    fn admitted(&self) -> Option<&Admitted> {
+        let Self::InTurn(called) = self else { return None };
+        called.peek()?.1.as_ref()
     }
 }
 
@@ -131,6 +151,7 @@ pub(crate) struct ReadVersions {
     read_queue: ReadQueue,
     /// With the rounds of normal priority.
     pub(super) departures: Departures,
+    pub(super) retry_window: RetryWindow,
     early_reads: Mutex<EarlyReads>,
     load_percent: AtomicU8,
     long_rounds_until: Mutex<Instant>,
@@ -148,6 +169,7 @@ impl ReadVersions {
             waiting,
             read_queue: ReadQueue::default(),
             departures: Departures::default(),
+            retry_window: RetryWindow::default(),
             early_reads,
             load_percent: 0.into(),
             long_rounds_until: Mutex::default(),
@@ -201,10 +223,11 @@ impl ReadVersions {
             let end = turn_wait.useful_until.map_or(now + patience, |it| it.min(now + patience));
             let turn = await_turn(&this.pipeline, &turn_wait, end);
             match this.runtime().timeout(end - now, turn).await {
-                Ok(Some(turn)) => (Ok(ordinary.max(turn.version())), Some(turn)),
+                Ok(Some(turn)) => (Ok(ordinary.max(turn.version())), Some(Admitted::Turn(turn))),
                 _ => {
                     probe("client: went without a turn");
-                    (this.ask_within(priority, true, span).outcome().await, None)
+                    let permit = this.retry_window.enter().await.map(Admitted::Window);
+                    (this.ask_within(priority, true, span).outcome().await, permit)
                 }
             }
         };

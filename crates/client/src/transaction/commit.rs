@@ -293,6 +293,7 @@ async fn watched_values(
 
 fn conclude(attempt: &mut Attempt, result: Outcome) {
     attempt.stamp_waiters.drain(..).for_each(|waiter| _ = waiter.send(stamp_of(&result)));
+    attempt.read_version.iter().for_each(ReadVersion::on_attempt_ended);
     if let Phase::Sealed { outcome, .. } = &mut attempt.phase {
         *outcome = Some(result);
     }
