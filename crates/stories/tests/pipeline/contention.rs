@@ -46,9 +46,19 @@ async fn offer<T>(
     join_all((seconds.start * rate..seconds.end * rate).map(delayed)).await
 }
 
-/// Each order updates 10 of 2,000 rows, on nodes that are ten times slower than real ones.
 #[test]
 fn wide_transactions_get_their_rate_back_after_a_burst() {
+    play_burst(5000, 7, |medians| medians[6] < 2 * medians[0]);
+}
+
+/// The lines have room for about 6,000.
+#[test]
+fn a_backlog_of_wide_transactions_that_overflows_the_lines_ends_within_six_seconds() {
+    play_burst(12_000, 14, |medians| medians[8..].iter().all(|it| *it < SECOND / 4));
+}
+
+/// Each order updates 10 of 2,000 rows, on nodes that are ten times slower than real ones.
+fn play_burst(burst: u32, seconds: u32, are_good: fn(&[Duration]) -> bool) {
     let (mut scenario, micros) = (nearby(), |count: u64| Duration::from_micros(10 * count));
     let cpu = CpuCosts {
         wake_up: micros(12),
@@ -60,7 +70,7 @@ fn wide_transactions_get_their_rate_back_after_a_burst() {
         shows_on_clock: false,
     };
     scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
-    stage(scenario, async |cluster, _| {
+    stage(scenario, async move |cluster, _| {
         let (databases, rng) = ([(); 3].map(|()| application(cluster)), cluster.rng.fork());
         let order = async |number: u32| {
             let keys = [(); 10].map(|()| format!("stock/{}", rng.below(2000)));
@@ -72,12 +82,13 @@ fn wide_transactions_get_their_rate_back_after_a_burst() {
             cluster.timeline().now() - began
         };
         let (mut steady, _) =
-            join(offer(cluster, 1000, 0..7, &order), offer(cluster, 5000, 1..2, &order)).await;
+            join(offer(cluster, 1000, 0..seconds, &order), offer(cluster, burst, 1..2, &order))
+                .await;
         let medians = Vec::from_iter(steady.chunks_mut(1000).map(|second| {
             second.sort();
             second[second.len() / 2]
         }));
-        assert!(medians[6] < 2 * medians[0], "the medians, second by second: {medians:?}");
+        assert!(are_good(&medians), "the medians, second by second: {medians:?}");
     });
 }
 
