@@ -24,7 +24,7 @@ use ledgerline_protocol::{
     messages::control::{Padding, Probe},
     status::{Links, Packets},
 };
-use ledgerline_rpc::Peer;
+use ledgerline_rpc::{Peer, Rpc};
 use ledgerline_runtime::{Instant, Tasks, probe, race};
 
 use super::timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL};
@@ -50,6 +50,8 @@ const PACKET_BYTES_MAX: usize = 9216;
 pub async fn run(host: Rc<Host>, tasks: Tasks) {
     let (prober, runtime) = (&host.prober, &host.runtime);
     let mut next_choice = Instant::default();
+    // With other packets behind it, Linux would repair a probe's loss too soon for it to show.
+    let lone_rpc = host.control_rpc.separate();
     host.view.wait_until(Option::is_some).await;
     loop {
         let now = runtime.now();
@@ -65,7 +67,7 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
             _ = runtime.timeout(INTERVAL_IDLE, host.controller.wait_until(Option::is_some)).await;
         }
         if let Some((peer, number)) = prober.borrow_mut().next_peer(runtime.now()) {
-            tasks.spawn(probe_link(host.clone(), peer, number));
+            tasks.spawn(probe_link(host.clone(), lone_rpc.clone(), peer, number));
         }
         // A node that is short of processor time spends less of it here.
         let least = host.lateness.get() / prober.borrow().links.len().max(1) as u32;
@@ -106,7 +108,7 @@ async fn pad(host: &Host, to: &Peer) -> bool {
 }
 
 /// Ends when the peer has answered, or is no longer wanted.
-async fn probe_link(host: Rc<Host>, peer: Address, number: u64) {
+async fn probe_link(host: Rc<Host>, lone_rpc: Rpc, peer: Address, number: u64) {
     let (runtime, prober, limit) =
         (&host.runtime, &host.prober, host.timeouts(TIMEOUTS_NONCRITICAL));
     let roles = if prober.borrow().is_bystander { &host.control_rpc } else { &host.rpc };
@@ -115,8 +117,7 @@ async fn probe_link(host: Rc<Host>, peer: Address, number: u64) {
         while prober.borrow().links.contains_key(&peer) {
             let timed = async {
                 let (sent, from) = (runtime.now(), host.address().clone());
-                let (back, packets) =
-                    host.control_rpc.call(&peer, &Probe { from }).await.ok()??;
+                let (back, packets) = lone_rpc.call(&peer, &Probe { from }).await.ok()??;
                 only_padding_waits.set(true);
                 Some(([(runtime.now() - sent).saturating_sub(back), back], packets))
             };
