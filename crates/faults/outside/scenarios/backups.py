@@ -16,7 +16,7 @@ from time import sleep
 import model
 from rig import BIN, HERE, Rig, sh
 
-from .common import DAMAGE, scenario
+from .common import DAMAGE, SHARD_MAP, owners_of, scenario
 
 
 class Target:
@@ -158,9 +158,9 @@ def dropped_history(folder, away=20):
 
     db = rig.database()
     write(db, b"old", 14)
-    status = rig.status()
-    fullest = max(rig.machines, key=lambda m: rig.node(m, status)["storage"]["bytes"])
-    spared = [fullest, next(m for m in rig.holders("log", status) if m != fullest)]
+    # Two teams of three among five machines have one in common.
+    owner = min(owners_of(db, b"h/") & owners_of(db, SHARD_MAP))
+    spared = [owner, next(m for m in rig.holders("log") if m != owner)]
     rig.kill(*spared)
     sleep(2)
     write(db, b"old", away)

@@ -8,6 +8,7 @@ from rig import BIN, CLIENTS, between, cut, ip, lossy
 ALL = {}
 # Why scripts/rotate does not draw a scenario, by its function.
 NOT_DRAWN = {}
+SHARD_MAP = b"\xff/shards/"
 
 
 def scenario(function):

@@ -12,10 +12,8 @@ from typing import Any
 import model
 from rig import Rig, ip
 
-from .common import owners_of, scenario
+from .common import SHARD_MAP, owners_of, scenario
 from .programs import contents
-
-SHARD_MAP = b"\xff/shards/"
 
 
 def five_for_the_pipeline_and_six_that_store(folder: str, clients: int) -> Rig:
