@@ -158,7 +158,8 @@ impl Session<'_> {
     }
 
     /// The whole backup is as far behind as its slowest worker. So if the round has not ended soon after it has for half of
-    /// the `others`, another node takes over from the last file. Should the part itself be too large, that grows rare.
+    /// the `others`, another node takes over from the last file, and a third if that is late too.
+    /// Should the part itself be too large, that grows rare.
     async fn read_in_time<'a>(
         &'a self,
         Part { range, task, patience_ticks }: &mut Part<'a>,
@@ -166,10 +167,11 @@ impl Session<'_> {
         most_files: &Signal<usize>,
         others: impl Future<Output = ()>,
     ) -> Result<(), Interruption> {
+        let wait = |ticks: u32| self.backup.host.runtime.sleep(self.backup.tick() * ticks);
         let late = async {
             others.await;
             if !provoke("backup: took a worker for late") {
-                self.backup.host.runtime.sleep(self.backup.tick() * *patience_ticks).await;
+                wait(*patience_ticks).await;
             }
             None
         };
@@ -178,10 +180,24 @@ impl Session<'_> {
             *patience_ticks = patience_ticks.div_ceil(2);
             return outcome;
         }
-        probe("backup: gave a late part to another node");
-        *patience_ticks = PATIENCE_TICKS_MAX.min(4 * *patience_ticks);
-        *task = self.start_part(Placement::AnyNode, range, round.borrow().through);
-        self.read_round(task, range, round, most_files).await
+        loop {
+            probe("backup: gave a late part to another node");
+            self.workers.on_late(task);
+            *patience_ticks = PATIENCE_TICKS_MAX.min(4 * *patience_ticks);
+            *task = self.start_part(Placement::AnyNode, range, round.borrow().through);
+            let read = self.read_round(task, range, round, most_files).map(Some);
+            // A round that no node ends in time must still end.
+            let late = async {
+                if *patience_ticks == PATIENCE_TICKS_MAX {
+                    pending::<()>().await;
+                }
+                wait(*patience_ticks).await;
+                None
+            };
+            if let Some(outcome) = race(read, late).await {
+                return outcome;
+            }
+        }
     }
 
     fn round_versions(&self) -> u64 {

@@ -42,6 +42,7 @@ pub struct Workers {
     data_bytes: Cell<u64>,
     surveyed: Cell<Option<Instant>>,
     failed_at: RefCell<BTreeMap<Address, Instant>>,
+    late_at: RefCell<BTreeMap<Address, Instant>>,
     running: RefCell<Vec<(Address, Discriminant<Task>)>>,
 }
 
@@ -67,14 +68,16 @@ pub struct Failure {
 
 impl Workers {
     pub fn new(host: Rc<Host>) -> Self {
-        let (nodes, data_bytes, surveyed, failed_at, running) = Default::default();
-        Self { host, nodes, data_bytes, surveyed, failed_at, running }
+        let (nodes, data_bytes, surveyed, failed_at, late_at, running) = Default::default();
+        Self { host, nodes, data_bytes, surveyed, failed_at, late_at, running }
     }
 
     /// Asks the controller about the nodes, unless it has just been asked.
     pub async fn survey(&self) {
         let (host, now) = (&self.host, self.host.runtime.now());
-        self.failed_at.borrow_mut().retain(|_, then| now - *then < self.patience());
+        for times in [&self.failed_at, &self.late_at] {
+            times.borrow_mut().retain(|_, then| now - *then < self.patience());
+        }
         if self.surveyed.get().is_some_and(|then| now - then < window(host)) {
             return;
         }
@@ -123,7 +126,9 @@ impl Workers {
         let (kind, mut running) = (discriminant(&request.task), self.running.borrow_mut());
         let load = |node: &&Address| {
             let own = running.iter().filter(|(other, _)| other == *node);
-            (own.clone().filter(|(_, other)| *other == kind).count(), own.count())
+            let alike = own.clone().filter(|(_, other)| *other == kind).count();
+            let was_late = self.late_at.borrow().contains_key(node);
+            (alike + usize::from(was_late), was_late, own.count())
         };
         let (nodes, failed) = (self.nodes.borrow(), self.failed_at.borrow());
         let best = nodes.iter().filter(|node| !failed.contains_key(node)).min_by_key(load);
@@ -148,6 +153,11 @@ impl Workers {
         tracing::warn!(%node, why, "a backup worker has failed: another takes its task");
         self.failed_at.borrow_mut().insert(node, self.host.runtime.now());
         Ok(())
+    }
+
+    /// For a while the task's node counts as having one more. Being idle, it would be given the next late task.
+    pub fn on_late(&self, task: &Running<'_>) {
+        self.late_at.borrow_mut().insert(task.node.clone(), self.host.runtime.now());
     }
 
     /// The leader's own node has failed too, so the others were probably not at fault.
