@@ -71,5 +71,5 @@ Nine of these runs had the backup's fix. The scenarios' recorder added 1.4 milli
 
 | build | plain | `--wide` | `--ordered` | `--contended` | failed |
 |---|---|---|---|---|---|
-| 6002e73c | 4,240 | 276 | 552 | 600 | 12307352294117, which did not go on from a forced recovery. And `--wide` 13881297584031, where an operator's command did not finish, since a shard had no copy |
+| 6002e73c | 4,240 | 276 | 552 | 600 | 12307352294117, which did not go on from a forced recovery. And `--wide` 13881297584031, where an exclusion did not end in 56 s, and status gave a shard no copy. No disk was lost there, and commits went on. Its cause is not known |
 | that, with the backup's fix | 2,080 | 144 | 288 | 288 | none |
