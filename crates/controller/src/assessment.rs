@@ -72,6 +72,7 @@ impl Controller {
             roster.forget_missing(is_given_up);
             let has_news = roster.set_problems(problems, now);
             roster.team_work.observe(shape::team_work(roster, cluster_state), now);
+            roster.commit_rate.observe(roster.present_commit_rate(), now);
 
             self.assessment.borrow_mut().suspects = suspects(roster);
             let room = |it: &Process| Some(roster.get(&it.address)?.report.payload_room_bytes);

@@ -43,6 +43,9 @@ const LOAD_PERIODS: [Duration; 2] = [Duration::from_millis(2500), Duration::from
 const LOAD_RECENT: Duration = Duration::from_secs(3);
 const WITHHELD_SHARE_MAX: f32 = 0.25;
 const PEAK_HALF_LIFE: Duration = Duration::from_mins(10);
+/// A measurement has ebbed once it has been under this share of its peak for so long. A bulk load has shorter dips.
+const EBB_SHARE: f32 = 1.0 / 3.0;
+const EBB_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Roster {
@@ -63,6 +66,8 @@ pub struct Roster {
     pub steadiness: Steadiness,
     /// How much work the logs have had, in full teams.
     pub team_work: FadingPeak,
+    /// Of [`Self::present_commit_rate`].
+    pub commit_rate: FadingPeak,
     pub key_load: KeyLoad,
     /// When a node last came or went.
     last_change: Instant,
@@ -173,12 +178,20 @@ impl LoadAverage {
 pub struct FadingPeak {
     pub value: f32,
     observed: Instant,
+    /// When the measurement was last at least [`EBB_SHARE`] of the peak.
+    neared: Instant,
 }
 
 impl FadingPeak {
     pub fn observe(&mut self, value: f32, now: Instant) {
         let half_lives = (now - self.observed).div_duration_f32(PEAK_HALF_LIFE);
-        *self = Self { value: value.max(self.value * 0.5f32.powf(half_lives)), observed: now };
+        let peak = value.max(self.value * 0.5f32.powf(half_lives));
+        let neared = if value >= EBB_SHARE * peak { now } else { self.neared };
+        *self = Self { value: peak, observed: now, neared };
+    }
+
+    pub fn has_ebbed(&self) -> bool {
+        self.observed - self.neared >= EBB_TIME
     }
 }
 
@@ -573,6 +586,11 @@ impl Roster {
 
     pub fn up(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members().filter(|member| member.is_up())
+    }
+
+    /// The bytes that the whole cluster commits in a second.
+    pub fn present_commit_rate(&self) -> f32 {
+        self.up().map(|member| member.commit_rate).sum()
     }
 
     pub fn health(&self, process: &Process) -> Health {

@@ -305,11 +305,7 @@ impl Load<'_> {
 
     /// The committed bytes a second, for each period in which `time` is known.
     fn bytes(&self, time: [Option<f32>; 2]) -> [Option<f32>; 2] {
-        time.map(|known| known.map(|_| self.rate()))
-    }
-
-    fn rate(&self) -> f32 {
-        self.roster.up().map(|member| member.commit_rate).sum()
+        time.map(|known| known.map(|_| self.roster.present_commit_rate()))
     }
 
     fn proxies(&self) -> usize {
@@ -356,8 +352,19 @@ impl Load<'_> {
 
     fn teams(&self) -> usize {
         let [short, long] = self.team_work();
-        let remembered = long.map(|it| it.max(self.roster.team_work.value));
+        let remembered = long.map(|it| it.max(self.remembered_team_work()));
         TEAM_WORK.count(self.generation.logs.batch_teams().len(), [short, remembered])
+    }
+
+    /// Logs that do not fit on the pipeline's nodes take memory and syncs from shards, which costs more than a
+    /// recovery. So the peak then counts only until its bytes have ebbed.
+    fn remembered_team_work(&self) -> f32 {
+        let Roster { team_work, commit_rate, .. } = self.roster;
+        let logs = self.generation.logs.batch_teams().iter().flatten();
+        let classes = logs.filter_map(|log| Some(self.roster.get(&log.address)?.info.class));
+        let is_kept = |class| class == NodeClass::Pipeline;
+        let has_spilled = classes.clone().any(is_kept) && !classes.clone().all(is_kept);
+        if has_spilled && commit_rate.has_ebbed() { 0.0 } else { team_work.value }
     }
 
     /// In full teams, over the short and the long period.
@@ -368,6 +375,7 @@ impl Load<'_> {
         let is_timed = members.all(|member| member.info.class == NodeClass::Pipeline);
         let by_time =
             |all: f32| if is_timed { all / LOG_TEAM_SIZE as f32 / LOAD_FULL } else { 0.0 };
-        self.time_of(logs).map(|all| Some(by_time(all?).max(self.rate() / TEAM_BYTES_FULL)))
+        let by_bytes = self.roster.present_commit_rate() / TEAM_BYTES_FULL;
+        self.time_of(logs).map(|all| Some(by_time(all?).max(by_bytes)))
     }
 }

@@ -458,6 +458,33 @@ fn teams_that_a_load_has_called_for_outlast_it_by_minutes() {
     assert_eq!([1, 10, 20].map(teams_after), [2, 2, 1]);
 }
 
+#[test]
+fn a_team_that_has_spilled_among_the_shards_goes_with_the_bytes_that_called_for_it() {
+    // The logs are on the first three nodes. A load of so many MB/s gives way to another, for so many seconds.
+    let teams = |pipeline: u64, [first, next]: [u64; 2], seconds: u64| {
+        let (mut roster, mut committed_bytes) = (Roster::default(), 0);
+        roster.team_work.observe(1.1, Instant::default());
+        for second in 0..30 + seconds {
+            let now = Instant(Duration::from_secs(second));
+            committed_bytes += 1_000_000 * if second < 30 { first } else { next };
+            for node in 0..16 {
+                let class = if node < pipeline { NodeClass::Pipeline } else { NodeClass::Any };
+                let mut beat = heartbeat(process(node, node), class);
+                beat.report.committed_bytes = if node == 0 { committed_bytes } else { 0 };
+                roster.hear(beat, now);
+            }
+            roster.commit_rate.observe(roster.present_commit_rate(), now);
+        }
+        counts_wanted(&roster, [1, 1, 2], Vec::new())[2]
+    };
+    assert_eq!([8, 20].map(|seconds| teams(2, [120, 0], seconds)), [2, 1]);
+    assert_eq!(teams(2, [120, 30], 30), 1);
+    // Small commits that fill a log's thread would call for the team again at once.
+    assert_eq!(teams(2, [20, 20], 30), 2);
+    // With room for all logs, or with no pipeline nodes, none would move away from shards.
+    assert_eq!([6, 0].map(|pipeline| teams(pipeline, [120, 0], 30)), [2, 2]);
+}
+
 /// The first nodes are those for the pipeline.
 fn with_classes(servers: u64, pipeline: u64, cores: Option<Cores>) -> Roster {
     let mut roster = Roster::default();
