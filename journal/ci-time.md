@@ -1,7 +1,7 @@
 # What CI's time goes to
 
 **As it stands:** `scripts/run-tests` starts every job of `.ci/run` as soon as it can. A test binary that sees the real clock gets cores of its own, up to five eighths of the machine,
-and the builds, lints and simulated tests share the rest. Each run ends with a table of every job's start, length and CPU time. The aim is 20 minutes on 32 idle cores, from a fresh clone. [The status](status.md#what-the-code-has-passed) has the times.
+and the builds, lints and simulated tests share the rest. Each run ends with a table of every job's start, length and CPU time. The aim is 20 minutes on 32 idle cores, from a fresh clone, and [well under 90 on eight](#on-eight-cores). [The status](status.md#what-the-code-has-passed) has the times.
 
 ## The problem
 
@@ -48,3 +48,16 @@ The stories of `clients` come last, and fill every gap. A sweep still plays 100 
 - **The simulator's profile is flat.** In the stories of large commits, copying has 11% and comparing keys 5%, spread over dozens of callers, nearly all in the shipped code. No other function has 4%.
 - **Merging the engine's test binaries.** Each compiles in under 25 s, and they run beside the rest of the build. Apart, each can have its own cores.
 - **One build for tests and programs.** They differ only in three dependencies' features. But one is tokio's `test-util`, which must not be shipped, and every crate of ours depends on it.
+
+## On eight cores
+
+CI moved to eight cores, with the same 90 minutes. The last run on 32 took 22,000 s of a core for its mutant alone, since [nothing caught that](status.md). That is 46 minutes of eight.
+
+| work | seconds of a core | now |
+|---|---|---|
+| The drawn mutant | 1,000 to 22,000 | `scripts/test-long`. CI checks that each mutant applies |
+| Seeds 616 to 9,999 of long queues | about 4,300 | `scripts/test-long`, unchanged. CI keeps that story's 2,600 other seeds |
+| Fresh seeds | 100 for each core, as before | So 800, for 3,200 |
+| Building the tests; the programs | 5,600; 1,600 | |
+
+The tests with a real clock need no change. Those that want six cores or more run alone, so together with two scenarios they take 19 minutes.

@@ -25,7 +25,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [load-refuses-at-once](load-refuses-at-once.md) | `salvage load` was refused on a healthy cluster, because a node was replacing its store at that moment | fixed |
 | [lone-map-holder-hangs-client](lone-map-holder-hangs-client.md) | A client waited for good for the only holder of the shard map that was up, if its disk hung | fixed |
 | [late-part-goes-to-slow-worker](late-part-goes-to-slow-worker.md) | With two slow workers, a backup fell far behind | fixed |
-| [lossy-sequencer-not-named](lossy-sequencer-not-named.md) | A machine that loses 3% of its packets can keep its roles, and is not named | open |
+| [lossy-sequencer-not-named](lossy-sequencer-not-named.md) | A machine that loses 3% of its packets can keep its roles, and is not named | fixed |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [restart-hides-unread-parts](restart-hides-unread-parts.md) | A recovery that waited for bad blocks lost unfiled commits if the logs restarted quickly | fixed |

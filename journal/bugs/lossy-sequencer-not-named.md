@@ -1,6 +1,6 @@
 # lossy-sequencer-not-named
 
-**As it stands:** open, with [a patch](../patches/lone-probes.patch). On real processes, a machine that loses 3% of its packets can keep its roles for over 30 s, and `status` does not name it. Commits go on, with pauses of up to 0.6 s. Nothing is lost.
+**As it stands:** fixed by 9c79556c. On real processes, a machine that lost 3% of its packets could keep its roles for over 30 s, and `status` did not name it. Commits went on, with pauses of up to 0.6 s. Nothing was lost.
 
 **Found by** the scenario `loss`, which failed in 7 runs of 7 at 6002e73c, on two machines. In four, the machine was never named. In three it was, after 4 to 15 s, but `status` called the cluster healthy again 29 s later. It breaks G6, O7 and O1.
 
@@ -9,4 +9,4 @@ The nodes' reports had 0 to 1.1% of probes held, though each sends two packets t
 
 **A wrong guess** was the rule for [loss under load](../loss-under-load.md). In the traces, no other machine lost packets on more than one link.
 
-**The patch** gives probes a connection of their own. With it `loss` held in 3 runs of 3, and the machine was named within 2 s. It is not applied, since no story or seed has run with it. It changes every schedule, and adds a connection for each probed link.
+**Fix.** Probes have a connection of their own. With it `loss` held in 3 runs of 3, and the machine was named within 2 s. It adds a connection for each probed link, and has not run at full size.
