@@ -117,6 +117,7 @@ Five nodes and four clients on eight busy cores, with TLS, through the C API. Th
 | | **16** | 3,978 | 297 |
 | | 64 | 3,694 | 926 |
 
+A reader found that the window broke the cap of `max_retry_delay`, and that throttled batch work could fill it. Both now pass it by, so a program with that cap can still collapse.
 Four may be as good. We took sixteen for clients that are far away, or cannot reach a resolver, since the window bounds their retries too.
 
 In the story, a burst of 12,000 has a median of 1.5 s in the sixth second after it without the window, and 23 ms with it.

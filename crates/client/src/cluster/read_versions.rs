@@ -226,7 +226,11 @@ impl ReadVersions {
                 Ok(Some(turn)) => (Ok(ordinary.max(turn.version())), Some(Admitted::Turn(turn))),
                 _ => {
                     probe("client: went without a turn");
-                    let permit = this.retry_window.enter().await.map(Admitted::Window);
+                    // Admission holds back batch work, which would then fill the window.
+                    let permit = match priority == Priority::Normal && !turn_wait.is_capped {
+                        true => this.retry_window.enter().await.map(Admitted::Window),
+                        false => None,
+                    };
                     (this.ask_within(priority, true, span).outcome().await, permit)
                 }
             }

@@ -58,6 +58,8 @@ pub(crate) struct TurnWait {
     pub backoff: Duration,
     /// How long it may take from the call to the turn. The resolver gives up that much sooner, so it calls nobody who is about to leave.
     pub margin: Duration,
+    /// The program has capped its delays, so it waits for nothing after the turn.
+    pub is_capped: bool,
     /// After this, the transaction would time out during its turn.
     pub useful_until: Option<Instant>,
 }

@@ -77,8 +77,9 @@ impl Transaction {
         if useful_until.is_some_and(|it| it <= self.shared.runtime().now()) {
             return Ok(delay);
         }
+        let is_capped = state.options.retry_delay_max.is_some();
         state.attempt.turn_wait =
-            Some(TurnWait { request, lost_at, backoff: delay, margin, useful_until });
+            Some(TurnWait { request, lost_at, backoff: delay, margin, is_capped, useful_until });
         Ok(if has_moved_on { delay } else { Duration::ZERO })
     }
 
