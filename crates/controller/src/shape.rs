@@ -351,20 +351,22 @@ impl Load<'_> {
     }
 
     fn teams(&self) -> usize {
-        let [short, long] = self.team_work();
-        let remembered = long.map(|it| it.max(self.remembered_team_work()));
-        TEAM_WORK.count(self.generation.logs.batch_teams().len(), [short, remembered])
+        let ([short, long], count) = (self.team_work(), self.generation.logs.batch_teams().len());
+        let remembered = long.map(|it| it.max(self.roster.team_work.value));
+        let [needed, at_peak] = [long, remembered].map(|it| TEAM_WORK.count(count, [short, it]));
+        needed.max(at_peak.min(self.teams_worth_keeping()))
     }
 
     /// Logs that do not fit on the pipeline's nodes take memory and syncs from shards, which costs more than a
-    /// recovery. So the peak then counts only until its bytes have ebbed.
-    fn remembered_team_work(&self) -> f32 {
-        let Roster { team_work, commit_rate, .. } = self.roster;
-        let logs = self.generation.logs.batch_teams().iter().flatten();
-        let classes = logs.filter_map(|log| Some(self.roster.get(&log.address)?.info.class));
-        let is_kept = |class| class == NodeClass::Pipeline;
-        let has_spilled = classes.clone().any(is_kept) && !classes.clone().all(is_kept);
-        if has_spilled && commit_rate.has_ebbed() { 0.0 } else { team_work.value }
+    /// recovery. So their teams go once the peak's bytes have ebbed.
+    fn teams_worth_keeping(&self) -> usize {
+        let teams = self.generation.logs.batch_teams();
+        let logs = teams.iter().flatten().filter_map(|log| self.roster.get(&log.address));
+        let fitting = logs.clone().filter(|it| it.info.class == NodeClass::Pipeline).count();
+        match fitting > 0 && self.roster.commit_rate.has_ebbed() {
+            true => teams.len() * fitting / logs.count(),
+            false => teams.len(),
+        }
     }
 
     /// In full teams, over the short and the long period.

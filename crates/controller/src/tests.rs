@@ -461,7 +461,7 @@ fn teams_that_a_load_has_called_for_outlast_it_by_minutes() {
 #[test]
 fn a_team_that_has_spilled_among_the_shards_goes_with_the_bytes_that_called_for_it() {
     // The logs are on the first three nodes. A load of so many MB/s gives way to another, for so many seconds.
-    let teams = |pipeline: u64, [first, next]: [u64; 2], seconds: u64| {
+    let teams_of = |count: usize, pipeline: u64, [first, next]: [u64; 2], seconds: u64| {
         let (mut roster, mut committed_bytes) = (Roster::default(), 0);
         roster.team_work.observe(1.1, Instant::default());
         for second in 0..30 + seconds {
@@ -475,8 +475,11 @@ fn a_team_that_has_spilled_among_the_shards_goes_with_the_bytes_that_called_for_
             }
             roster.commit_rate.observe(roster.present_commit_rate(), now);
         }
-        counts_wanted(&roster, [1, 1, 2], Vec::new())[2]
+        counts_wanted(&roster, [1, 1, count], Vec::new())[2]
     };
+    // Two thirds of the logs fit.
+    assert_eq!(teams_of(3, 2, [120, 0], 30), 2);
+    let teams = |pipeline, loads, seconds| teams_of(2, pipeline, loads, seconds);
     assert_eq!([8, 20].map(|seconds| teams(2, [120, 0], seconds)), [2, 1]);
     assert_eq!(teams(2, [120, 30], 30), 1);
     // Small commits that fill a log's thread would call for the team again at once.
