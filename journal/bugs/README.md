@@ -30,6 +30,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [restart-hides-unread-parts](restart-hides-unread-parts.md) | A recovery that waited for bad blocks lost unfiled commits if the logs restarted quickly | fixed |
 | [silent-spare-doubles-gap](silent-spare-doubles-gap.md) | In a large cluster, losing the sequencer with the next spare pauses commits for 600 ms | open |
+| [slow-after-a-burst](slow-after-a-burst.md) | Wide transactions can settle at six times their calm latency | open |
 | [assume-gone-splits-cluster](assume-gone-splits-cluster.md) | `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four | a limit |
 | [bad-rows-rebuild-for-ever](bad-rows-rebuild-for-ever.md) | Rows that are bad on every replica leave their nodes `REBUILDING` for ever | open |
 | [client-pem-bypasses-tenants](client-pem-bypasses-tenants.md) | `client.pem` reads and writes all tenants' keys, unless every node has `--tenants-only` | a limit |

@@ -57,6 +57,13 @@ fn a_backlog_of_wide_transactions_that_overflows_the_lines_ends_within_six_secon
     play_burst(12_000, 14, |medians| medians[8..].iter().all(|it| *it < SECOND / 4));
 }
 
+/// Known issue: slow-after-a-burst.
+#[test]
+#[should_panic(expected = "the medians, second by second")]
+fn wide_transactions_get_their_latency_back_after_a_burst_that_overflows_the_lines() {
+    play_burst(12_000, 14, |medians| medians[8..].iter().all(|it| *it < 2 * medians[0]));
+}
+
 /// Each order updates 10 of 2,000 rows, on nodes that are ten times slower than real ones.
 fn play_burst(burst: u32, seconds: u32, are_good: fn(&[Duration]) -> bool) {
     let (mut scenario, micros) = (nearby(), |count: u64| Duration::from_micros(10 * count));
