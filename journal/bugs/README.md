@@ -528,7 +528,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [self-stopped-backup-omits-commits](self-stopped-backup-omits-commits.md) | The backup of a detached standby that had stopped by itself restored times whose commits it lacked | fixed |
 | [refounded-witness-allows-failover](refounded-witness-allows-failover.md) | A witness that had lost all its disks allowed a failover that dropped more than `--max-lag` | fixed |
 | [recovery-keeps-grown-timeout](recovery-keeps-grown-timeout.md) | After earlier stalls, two bad machines could stop commits for over ten seconds | fixed |
-| [grown-timeout-returns-at-once](grown-timeout-returns-at-once.md) | After earlier stalls, a second bad machine got the long failure timeout just after the first was replaced | fixed |
+| [new-controller-forgets-flow](new-controller-forgets-flow.md) | Where all machines stall now and then, each stall of the controller could cost a recovery | fixed |
 | [snapshot-saved-while-erased](snapshot-saved-while-erased.md) | A node kept a snapshot that had ended, until it restarted, if its store saved it again while it was erased | fixed |
 | [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | fixed |
 | [unfinalized-failover-shows-half-import](unfinalized-failover-shows-half-import.md) | After a failover during an import, a standby whose upgrade is not finalized serves the keys half imported | fixed |

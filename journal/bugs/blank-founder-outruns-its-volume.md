@@ -24,6 +24,6 @@ The logs have the first commit for half a minute, or for as long as a hold or a 
 **Left.** A founder that stops between the first generation and that file, which is two synced writes later, still replays onto whatever folder it then finds. It must: it is in the state of a founder that has not begun,
 and if all three are, nobody else has the commits.
 
-The extra write drew every schedule anew, and so showed [grown-timeout-returns-at-once](grown-timeout-returns-at-once.md).
+The extra write drew every schedule anew, and so showed [new-controller-forgets-flow](new-controller-forgets-flow.md).
 
 **Test.** `founders_that_run_without_their_volumes_in_a_young_cluster_lose_nothing_when_those_return`, `founders_that_restart_without_their_volumes_in_the_first_seconds_lose_nothing_either`, and the mutant `blank-founder-replays`.

@@ -31,9 +31,6 @@ const SUSPECTS_MAX: usize = 16;
 const REPORTS_RENEWED: Duration = Duration::from_secs(3);
 /// A node that loses packets is often silent for a moment, and keeps its problem for this long.
 const SILENCE_FROM_LOSS_MAX: Duration = Duration::from_secs(5);
-/// Stalls that are over count again once commits have flowed for so long. Any sooner, a second bad machine would get
-/// the long timeout just after the first.
-const FLOW_PROVEN_AFTER: Duration = FAILURE_TIMEOUT_MAX;
 
 impl Controller {
     pub(super) fn assess(&self, cluster_state: &ClusterState) {
@@ -109,13 +106,8 @@ impl Controller {
         let remembered =
             if self.is_newly_elected() { remembered.max(inherited) } else { remembered };
         assessment.present_timeout = present.min(remembered);
-        let now = self.host.runtime.now();
-        if roster.steadiness.is_stuck(now) {
-            assessment.last_stuck = now;
-        }
-        let has_flowed = now - assessment.last_stuck > FLOW_PROVEN_AFTER;
-        assessment.failure_timeout =
-            if has_flowed { remembered } else { assessment.present_timeout };
+        let is_stuck = roster.steadiness.is_stuck(self.host.runtime.now());
+        assessment.failure_timeout = if is_stuck { assessment.present_timeout } else { remembered };
     }
 }
 

@@ -8,7 +8,11 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_host::{Host, health::timing::INTERVAL, pacing::backlog::Throttle};
+use ledgerline_host::{
+    Host,
+    health::{Steadiness, timing::INTERVAL},
+    pacing::backlog::Throttle,
+};
 use ledgerline_protocol::{
     Address, Ballot, BatchNumber, BootId, ClusterState, GenerationId, Machine, Process, View,
     messages::control::{Complain, Configure},
@@ -104,8 +108,6 @@ pub struct Assessment {
     pub failure_timeout: Duration,
     /// What the failure timeout would be, but for delays that are over.
     pub present_timeout: Duration,
-    /// When commits were last stuck. A new controller has seen none flow.
-    pub last_stuck: Instant,
     /// As in the directives.
     pub payload_room_bytes: usize,
     pub load_percent: u8,
@@ -155,6 +157,7 @@ impl Controller {
         let (now, directives) = (host.runtime.now(), host.directives.get());
         let mut roster = Roster::new(host.settings.disk_reserve_bytes);
         roster.order_team_from = Some(host.settings.order_team_from);
+        roster.steadiness = Steadiness::inherited(host.vital_signs.last_steady.get());
         roster.inherited_zones = cluster_state.shared_zones.clone();
         roster.inherited_lost_owners = inherited.lost_owners.clone();
         Rc::new(Self {
@@ -179,7 +182,6 @@ impl Controller {
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,
                 present_timeout: directives.failure_timeout,
-                last_stuck: now,
                 payload_room_bytes: directives.payload_room_bytes,
                 load_percent: directives.load_percent,
                 stream_interval: directives.stream_interval,

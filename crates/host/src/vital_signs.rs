@@ -1,7 +1,11 @@
 //! What a node knows of others' lives beside heartbeats, and what it shares with the thread of its own
 //! [beats](crate::health::beats).
 
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    time::Duration,
+};
 
 use futures::FutureExt;
 use ledgerline_protocol::{Address, messages::control::Beat};
@@ -16,6 +20,8 @@ pub struct VitalSigns {
     pub elected: Signal<Option<Address>>,
     /// On a coordinator: all nodes, as the controller knows them.
     pub nodes: RefCell<Vec<Address>>,
+    /// When commits last flowed steadily, by the word of one controller after another.
+    pub last_steady: Cell<Option<Instant>>,
     /// When each node last said that it was busy.
     busy: RefCell<BTreeMap<Address, Instant>>,
     /// On a coordinator whose controller is overdue: a ping of each role holder, and when it was sent.

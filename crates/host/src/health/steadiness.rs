@@ -31,6 +31,15 @@ impl Steadiness {
         }
     }
 
+    /// What a new controller begins with. The first watermark that it hears is no new commit, and prolongs no stretch.
+    pub fn inherited(last_steady: Option<Instant>) -> Self {
+        Self { stretch: None, last_steady }
+    }
+
+    pub fn last_steady(&self) -> Option<Instant> {
+        self.last_steady
+    }
+
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.last_steady.is_none_or(|at| now - at > STUCK_AFTER)
     }

@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, future::join, stream::FuturesUnordered};
 use ledgerline_host::{
     halt::{OtherRun, Reason},
     health::{
+        Steadiness,
         timing::{BEATS_PER_TIMEOUT, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
         verdicts::{self, FAILURE_TIMEOUT_MAX},
     },
@@ -40,9 +41,10 @@ const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn stay_member(self: Rc<Self>) {
+        let mut steadiness = Steadiness::default();
         loop {
             let controller = self.next_controller().await;
-            self.follow(&controller).await;
+            self.follow(&controller, &mut steadiness).await;
             if self.host.controller.update(Option::take).is_some() {
                 tracing::info!(%controller, "lost touch with the controller");
             }
@@ -278,9 +280,21 @@ impl Node {
         if !host.is_coordinator() {
             return stuck.await;
         }
-        let least = host.settings.failure_timeout.max(host.lateness.get());
-        let timeout =
-            verdicts::failure_timeout(least, host.links.borrow().round_trip, Duration::ZERO);
+        let present_timeout = || {
+            let least = host.settings.failure_timeout.max(host.lateness.get());
+            verdicts::failure_timeout(least, host.links.borrow().round_trip, Duration::ZERO)
+        };
+        let timeout = present_timeout();
+        // The node's own stalls may be forgotten meanwhile, and an election may need its vote.
+        let overdue = async {
+            let (mut waited, step) = (Duration::ZERO, hold + host.settings.failure_timeout);
+            while let left = (hold + timeout.min(present_timeout())).saturating_sub(waited)
+                && !left.is_zero()
+            {
+                host.runtime.sleep_patiently(left.min(step)).await;
+                waited += left.min(step);
+            }
+        };
         let roll_call = async {
             host.runtime.sleep(hold + timeout / BEATS_PER_TIMEOUT).await;
             let state = host.cluster_state();
@@ -288,14 +302,14 @@ impl Node {
             host.vital_signs.begin_roll_call(&host.control_rpc, holders);
         };
         let silent = async {
-            join(host.runtime.sleep_patiently(hold + timeout), roll_call).await;
+            join(overdue, roll_call).await;
             host.vital_signs.wait_while_busy(&host.runtime, controller, timeout).await;
         };
         race(silent, stuck).await
     }
 
     /// Sends heartbeats to `controller`, until that fails, falls silent or is succeeded.
-    async fn follow(&self, controller: &Address) {
+    async fn follow(&self, controller: &Address, steadiness: &mut Steadiness) {
         let (host, peer) = (&self.host, self.host.bypass.peer(controller));
         let (mut edition, signs) = (Default::default(), &host.vital_signs);
         loop {
@@ -334,7 +348,11 @@ impl Node {
             self.copy_of.replace(copy_of);
             nodes.map(|nodes| signs.nodes.replace(nodes));
             signs.end_roll_call();
-            self.committed.update(|known| committed.max(known));
+            if committed > self.committed.get() {
+                self.committed.set(committed);
+                steadiness.on_commit(host.runtime.now());
+                signs.last_steady.set(steadiness.last_steady());
+            }
             if host.directives.read(|old| *old != directives) {
                 host.directives.set(directives);
             }
