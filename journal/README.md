@@ -7,7 +7,7 @@ Figures belong to the commit and the machine named beside them.
 |---|---|
 | committing | [order-team](order-team.md), [check-first](check-first.md), [commit-pipeline](commit-pipeline.md), [one-node-orders](one-node-orders.md), [batching](batching.md), [front-threads](front-threads.md), [cache-misses](cache-misses.md), [client-confirms](client-confirms.md), [commit-ids](commit-ids.md), [resolver-history](resolver-history.md), [pipeline-speed](pipeline-speed.md), [log-disk](log-disk.md), [log-folder](log-folder.md), [event-loop-stalls](event-loop-stalls.md), [stalls](stalls.md) |
 | recovering | [generations](generations.md), [foundings](foundings.md), [failure-detection](failure-detection.md), [judging-service](judging-service.md), [silence-and-load](silence-and-load.md), [loss-under-load](loss-under-load.md), [failover](failover.md), [starvation](starvation.md), [signs-of-life](signs-of-life.md), [addressees](addressees.md) |
-| storing | [storage-window](storage-window.md), [storage-layout](storage-layout.md), [cold-reads](cold-reads.md), [value-reads](value-reads.md), [storage-engine](storage-engine.md), [resident-index](resident-index.md), [engine-conformance](engine-conformance.md), [native-engine](native-engine.md), [terabyte](terabyte.md), [engine-disk-load](engine-disk-load.md), [other-shapes](other-shapes.md), [store-identity](store-identity.md), [runs](runs.md), [storage-cache](storage-cache.md), [storage-cost](storage-cost.md), [storage-loop](storage-loop.md), [beyond-memory](beyond-memory.md), [disk-queue](disk-queue.md), [disk-waves](disk-waves.md), [scan-cost](scan-cost.md), [storage-damage](storage-damage.md), [erasing](erasing.md), [disk-formats](disk-formats.md), [trimming-and-memory](trimming-and-memory.md), [shards-without-a-copy](shards-without-a-copy.md) |
+| storing | [storage-window](storage-window.md), [storage-layout](storage-layout.md), [cold-reads](cold-reads.md), [value-reads](value-reads.md), [storage-engine](storage-engine.md), [resident-index](resident-index.md), [engine-conformance](engine-conformance.md), [native-engine](native-engine.md), [terabyte](terabyte.md), [engine-disk-load](engine-disk-load.md), [other-shapes](other-shapes.md), [store-identity](store-identity.md), [runs](runs.md), [storage-cache](storage-cache.md), [storage-cost](storage-cost.md), [storage-loop](storage-loop.md), [beyond-memory](beyond-memory.md), [disk-queue](disk-queue.md), [disk-waves](disk-waves.md), [stalls-beyond-memory](stalls-beyond-memory.md), [scan-cost](scan-cost.md), [storage-damage](storage-damage.md), [erasing](erasing.md), [disk-formats](disk-formats.md), [trimming-and-memory](trimming-and-memory.md), [shards-without-a-copy](shards-without-a-copy.md) |
 | shards | [shard-placement](shard-placement.md), [balancing-by-need](balancing-by-need.md), [shard-moves](shard-moves.md), [bulk-loads](bulk-loads.md) |
 | under strain | [hot-ranges](hot-ranges.md), [contention](contention.md), [bounded-add](bounded-add.md), [one-admission-rule](one-admission-rule.md), [admission](admission.md), [fair-admission](fair-admission.md), [tenants](tenants.md), [overload](overload.md), [drain-rate](drain-rate.md), [large-commits](large-commits.md), [bulk-transport](bulk-transport.md), [scale](scale.md), [capacity-runs](capacity-runs.md), [shape-by-load](shape-by-load.md), [roles-in-place](roles-in-place.md), [peak](peak.md), [stream-interval](stream-interval.md) |
 | clients | [client-transactions](client-transactions.md), [client-routing](client-routing.md), [read-versions](read-versions.md), [early-reads](early-reads.md), [round-trips](round-trips.md), [c-api-threads](c-api-threads.md), [client-cpu](client-cpu.md), [client-handover](client-handover.md), [client-batches](client-batches.md), [many-clients](many-clients.md), [departures](departures.md), [fewer-messages](fewer-messages.md), [stretched-rounds](stretched-rounds.md), [c-api-conformance](c-api-conformance.md), [outside-programs](outside-programs.md), [read-cache](read-cache.md), [record-layer](record-layer.md), [packages](packages.md), [slow-transactions](slow-transactions.md) |

@@ -31,7 +31,7 @@ Neither build's rate dipped, so that cluster was too small to show what the rule
 The counts grow by the nodes that are well, and shrink only by those that are excluded or lost, with a tenth of slack. Nodes that a new controller has not heard yet count as present.
 So neither a failure, nor an election, nor one machine's maintenance changes them. Nodes that share cores count by their share, so a large cluster on one host stays narrow.
 
-Smaller clusters follow the load as before, since their proxies and resolvers change with no recovery. Their teams go by a peak that halves in ten minutes: a bulk load's pauses used to cost two recoveries each.
+Smaller clusters follow the load as before, since their proxies and resolvers change with no recovery. Their teams go by a peak that halves in ten minutes: a bulk load's pauses used to cost two recoveries each. [One that has spilled among the shards](stalls-beyond-memory.md#the-second-team) goes sooner.
 
 Twelve resolvers that begin without load have even cuts of the key space, so one may get all the work. Ranges were cut anew only for a resolver that was 70% busy over 2.5 s, which no event loop reached on the VMs.
 Now it is enough that a fifth of its time goes on more than its share, by its latest report.

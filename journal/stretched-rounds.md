@@ -61,7 +61,7 @@ A client stretches only by 0.3 ms for each transaction of its last round, so a l
 ## As it landed
 
 We measured 978ecb93, which also has the one admission rule. Its rounds were not measured by themselves. At 18,000 a second in memory it took 319 to 396 µs of the servers and 290 to 318 of the clients, which is more than the fixed intervals above. We have not looked at how far its rounds stretched.
-Beyond memory, at 18,000 a second, the typical second's p99 was 36 ms in the first half minute, 236 in the second, and over 4 s from the sixth. At 12,000 it was 22 to 39 ms, with stalls of about 600 ms in seven half minutes of eight. We have not traced those, nor measured the disk's own limit.
+Beyond memory, at 18,000 a second, the typical second's p99 was 36 ms in the first half minute, 236 in the second, and over 4 s from the sixth. At 12,000 it was 22 to 39 ms, with stalls of about 600 ms in seven half minutes of eight. [Those are the disk's waves](stalls-beyond-memory.md).
 
 `ledgerline-bench quillbox --nodes N --data 150MB --rate 2000,15000,30000`, with steps of 4 to 6 s. The first two columns took turns on one host. The third ran on another, whose costs at 2,000 a second, where nothing stretches, were 7% higher on sixteen nodes. Each cell has a save's median in ms, and the servers' µs.
 
