@@ -43,7 +43,7 @@ The first three minutes had none, while the collector had little to do and 260 M
 
 | all seconds of B | count | with a p99 over 25 ms | over 100 ms |
 |---|---|---|---|
-| the probe took over 20 ms in it, or in the one before | 232 | 210 | **91** |
+| the probe took over 20 ms in it, or in the one before | 232 | 212 | **91** |
 | it did not | 935 | 80 | **0** |
 
 The probe also waits behind the cluster's own requests, so by itself it shows only that the time goes at the disk. That the disk slows by itself rests on `fio`, and on the bytes falling while the queue grows.
