@@ -49,3 +49,7 @@ so with more that are needed, restarted logs can hold up every exclusion until t
 The ninth is the margin for what is written meanwhile. Any other machine that has room is asked instead, and `status` shows the missing copies until then: `logs_without_room_to_mend_their_damage_are_no_copies_until_they_have_it`.
 
 **The 128 generations are still open,** and have no test. They delay an exclusion, and lose nothing. A story of four machines under a hold, with power cuts until 131 generations were retired, did not show it. Why not was not traced.
+
+**What stands in the way.** No higher limit is enough, since [recoveries that commits depend on never wait](../../crates/controller/src/retired.rs), and so the list of retired generations has no bound. Without a limit, each heartbeat would grow with that list,
+and each status with its square, since `Redundancy::standings` searches `whole_logs` for every generation. A fix sends the list in pages, which the controller keeps for one boot. It must then also withdraw a page as soon as damage is found in it,
+or `exclude` would count a copy that is gone, which is worse than its delay. That changes the heartbeat, and first needs a story that shows the bug.

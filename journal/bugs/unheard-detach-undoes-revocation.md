@@ -24,5 +24,5 @@ A witness tells the two cases apart. Without one, the operator vouches for it at
 
 **Test.** `a_standby_that_gets_nothing_is_suspended_by_the_command_that_detaches_it` and `a_standby_that_hears_later_of_its_detachment_suspends_its_tenants` failed before. The mutant is `tenant-outlives-detachment`.
 For the record there are `a_primary_remembers_a_site_that_was_detached_out_of_reach_until_it_has_suspended_it` and `tenant-detached-site-forgotten`.
-The two ways have `a_primary_remembers_a_detached_site_although_the_command_is_interrupted` and `a_later_standby_that_takes_over_remembers_a_site_that_was_detached_out_of_reach`.
+The two ways have `a_primary_remembers_a_detached_site_although_the_command_is_interrupted` and `a_later_standby_that_takes_over_remembers_a_site_that_was_detached_out_of_reach`, which fail without their fixes.
 `a_standby_that_never_heard_of_its_detachment_undoes_no_revocation` is expected to fail.
