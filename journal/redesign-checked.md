@@ -73,3 +73,7 @@ Nine of these runs had the backup's fix. The scenarios' recorder added 1.4 milli
 |---|---|---|---|---|---|
 | 6002e73c | 4,240 | 276 | 552 | 600 | 12307352294117, which did not go on from a forced recovery. And `--wide` 13881297584031, where an exclusion did not end in 56 s, and status gave a shard no copy. No disk was lost there, and commits went on. Its cause is not known |
 | that, with the backup's fix | 2,080 | 144 | 288 | 288 | none |
+
+## The final code
+
+The question for a second such machine: does the final code pass `scripts/test-long`, 50,000 fresh seeds, the full model check, the scenarios and the heavy recordings? Together they take about 30 hours of a core.
