@@ -31,6 +31,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [restart-hides-unread-parts](restart-hides-unread-parts.md) | A recovery that waited for bad blocks lost unfiled commits if the logs restarted quickly | fixed |
 | [silent-spare-doubles-gap](silent-spare-doubles-gap.md) | In a large cluster, losing the sequencer with the next spare pauses commits for 600 ms | open |
 | [slow-after-a-burst](slow-after-a-burst.md) | Wide transactions can settle at six times their calm latency | open |
+| [grown-timeout-returns-at-once](grown-timeout-returns-at-once.md) | After stalls, a second bad machine can pause commits for 3 s | open |
 | [assume-gone-splits-cluster](assume-gone-splits-cluster.md) | `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four | a limit |
 | [bad-rows-rebuild-for-ever](bad-rows-rebuild-for-ever.md) | Rows that are bad on every replica leave their nodes `REBUILDING` for ever | open |
 | [client-pem-bypasses-tenants](client-pem-bypasses-tenants.md) | `client.pem` reads and writes all tenants' keys, unless every node has `--tenants-only` | a limit |
@@ -44,7 +45,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [no-certificate-revocation](no-certificate-revocation.md) | A leaked certificate of a client, an operator or a node works until it expires or the authority is changed | open |
 | [no-tls-trusts-everyone](no-tls-trusts-everyone.md) | Without TLS, whoever reaches a node's port was trusted as a node, including other users of the same machine | partly fixed |
 | [one-host-misses-its-tail](one-host-misses-its-tail.md) | Beyond memory, one host misses its targets for latency | open |
-| [wide-transactions-stay-slow](wide-transactions-stay-slow.md) | Transactions on many contended keys do not recover from a burst | open |
+| [wide-transactions-stay-slow](wide-transactions-stay-slow.md) | Transactions on many contended keys do not recover from a burst | partly fixed |
 | [one-certificate-many-clients](one-certificate-many-clients.md) | A plain client's certificate that is used from many hosts counts as many clients, and so gets many shares | open |
 | [declared-lost-is-forgotten](declared-lost-is-forgotten.md) | A machine that was declared lost as the controller changed was expected again, and held up a salvage. If coordinators restart before the cluster can commit, it still is | partly fixed |
 | [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines hold 250,000 commits a second, but their backup falls behind | partly fixed |

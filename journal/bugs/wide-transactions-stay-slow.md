@@ -1,7 +1,10 @@
 # wide-transactions-stay-slow
 
-**As it stands:** open. On real processes, transactions that each update 10 of 10,000 rows stay at about a tenth of their rate after a burst. Other work is spared, and no answer is wrong.
+**As it stands:** partly fixed. Transactions that each update 10 of 10,000 rows stayed at about a tenth of their rate after a burst. They still can if they set `max_retry_delay`, or another priority than normal. Other work is spared, and no answer is wrong.
 
-**Found by** [the measurements of contention](../contention.md#on-a-quiet-machine), which have the figures and the guesses at its cause. eca5f8b1 has it too.
+**Found by** [the measurements of contention](../contention.md#on-a-quiet-machine). eca5f8b1 has it too.
 
-**Test.** None shows it. The simulator's story recovers, with a smaller backlog and clients that cost nothing.
+**Cause and fix.** The backlog that did not fit the lines kept trying, and so slowed every attempt. Now [a window](../contention.md#the-backlog-outside-the-lines) in each client holds it back.
+Any cap on delays passes the window by, even one of a minute. It should wait there for as long as its cap allows, and batch work should get a window of its own.
+
+**Test.** `a_backlog_of_wide_transactions_that_overflows_the_lines_ends_within_six_seconds`. None shows what is left.
