@@ -16,7 +16,7 @@ Figures belong to the commit and the machine named beside them.
 | reading one moment | [snapshots](snapshots.md) |
 | a second site | [standby](standby.md), [site-fence](site-fence.md) |
 | knowing that it works | [unlanded-work](unlanded-work.md), [simulator](simulator.md), [old-mutants](old-mutants.md), [model-check](model-check.md), [check-first-review](check-first-review.md), [earlier-fault-test-changes](earlier-fault-test-changes.md), [order-team-review](order-team-review.md), [detector-review](detector-review.md), [independent-check](independent-check.md), [promise-checks](promise-checks.md), [redesign-checked](redesign-checked.md), [four-rules-review](four-rules-review.md), [bounded-add-review](bounded-add-review.md), [bugs](bugs.md), [each bug since 3cd6cf4](bugs/README.md), [leads](leads.md), [source-tree](source-tree.md), [ci-time](ci-time.md) |
-| measuring | [where-the-time-goes](where-the-time-goes.md), [pipeline-experiments](pipeline-experiments/README.md), [earlier-results](earlier-results.md), [status-at-252a0406](status-at-252a0406.md), [status-at-eca5f8b1](status-at-eca5f8b1.md), [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md), [beside-foundationdb](beside-foundationdb.md), [four-rules-cost](four-rules-cost.md), [first-speed-work](first-speed-work.md), [second-speed-work](second-speed-work.md) |
+| measuring | [where-the-time-goes](where-the-time-goes.md), [pipeline-experiments](pipeline-experiments/README.md), [beside-the-last-release](beside-the-last-release.md), [earlier-results](earlier-results.md), [status-at-252a0406](status-at-252a0406.md), [status-at-eca5f8b1](status-at-eca5f8b1.md), [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md), [beside-foundationdb](beside-foundationdb.md), [four-rules-cost](four-rules-cost.md), [first-speed-work](first-speed-work.md), [second-speed-work](second-speed-work.md) |
 
 ## Old names
 

@@ -122,3 +122,14 @@ Four may be as good. We took sixteen for clients that are far away, or cannot re
 
 In the story, a burst of 12,000 has a median of 1.5 s in the sixth second after it without the window, and 23 ms with it.
 **Not explained:** with or without, that story's median settles at about 100 ms from its twelfth second, for 16 before the burst, at the full rate. No role has moved. Thousands of small clients still have no window that binds.
+
+### The window on a quiet machine
+
+38dca901 on 32 idle threads: five nodes over loopback with TLS, three clients of the C API, and 2,000 small commits a second beside them. One run each, and every sum was right. **Both miss nine tenths of the rate.**
+
+| offered a second | trouble, in the fifth second | before it | 25 to 35 s after | their p50, ms | others' p99 | the control, which backs off at random and asks for no turn, 5 to 15 s after |
+|---|---|---|---|---|---|---|
+| 5,000 | 15,000 for a second | 4,970 | **4,165** | 1,853 | 122 | 2,331 |
+| 6,000 | the sequencer is frozen for a second | 6,060 | **4,348** | 269 | 100 | 6,010 |
+
+So they no longer collapse, but do not come back either. In both, `status` named a saturated processor in the pipeline. After the freeze, single pairs of seconds did as few as 2,326.

@@ -1,6 +1,6 @@
 # wide-transactions-stay-slow
 
-**As it stands:** partly fixed. Transactions that each update 10 of 10,000 rows stayed at about a tenth of their rate after a burst. They still can if they set `max_retry_delay`, or another priority than normal. Other work is spared, and no answer is wrong.
+**As it stands:** partly fixed. Transactions that each update 10 of 10,000 rows stayed at about a tenth of their rate after a burst. They still can if they set `max_retry_delay`, or another priority than normal. Others [keep 72 to 83%](../contention.md#the-window-on-a-quiet-machine). No answer is wrong.
 
 **Found by** [the measurements of contention](../contention.md#on-a-quiet-machine). eca5f8b1 has it too.
 
