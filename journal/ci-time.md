@@ -60,4 +60,5 @@ CI moved to eight cores, with the same 90 minutes. The last run on 32 took 22,00
 | Fresh seeds | 100 for each core, as before | So 800, for 3,200 |
 | Building the tests; the programs | 5,600; 1,600 | |
 
+A run took 48 minutes with the dependencies built, which spared it about 2,000 s of a core. So a fresh clone should take about 52.
 The tests with a real clock need no change. Those that want six cores or more run alone, so together with two scenarios they take 19 minutes.

@@ -1,6 +1,6 @@
-# Changes to fault tests, from eca5f8b1 to 39cbf9ce
+# Changes to fault tests, from eca5f8b1 to 6002e73c
 
-**As it stands:** those that are marked weaker here have been restored, two of them as known failures. [The status](status.md) has the later changes.
+**As it stands:** those that are marked weaker up to 39cbf9ce have been restored, two of them as known failures. Three later ones stay weaker. [The status](status.md) has the later changes.
 
 A second reader read all of these, and ran none. † marks a change that was not in a commit of its own. The three restorations and the story of restarts with whole disks came after that reading.
 
@@ -66,3 +66,28 @@ A second reader read the changes after 05a162ac, up to 99c93a7e, and ran none. �
 | cdca10d9, 2c66295e, 61820038, dd0b29cf, deada249, dc37d837, 81f2fdcd, e479199e, 07efc141, d4a7a16f, e9d005c3, d57cb348, c0102900, 99c93a7e and others, all † | New stories, tests and mutants come with their features and fixes. | Only adds |
 
 After that reading, a unit test of the harness gained a field in its input, and the next release's patch followed a comment.
+
+## After 39cbf9ce
+
+A second reader read the changes after 39cbf9ce, up to 208e7036, and ran none. † marks a change that was not in a commit of its own.
+**0c992b3e has since restored three rows,** with no second reading: the flood's p99 (with cede0ed9, as a plain demand), the shares of refusals, and the bound on early reads. The other three in bold stay weaker.
+
+| commit | change | verdict |
+|---|---|---|
+| 195628d9 † | Thirteen unit tests go with the old rate limiters, and sixteen come with the new rule. After a stall, the limit may stay for three seconds. Before, the full rate had to be back in the second second. The bound of 1.5 s on an overload's first backlog is gone. The short queue may be 60 ms of latency, for 30 ms of backlog. | **Weaker in part.** Restore those three bounds, as known failures if need be. Four tests have no successor in the unit tests: large clears pass a backlog on a full disk, a flow that fills the queue leaves others room, batch work gets under 1% beside an overload, and a load that ends abruptly does not slow the next. Write them for the new rule. The megabyte a second went with its mechanism, and G27 and G30 were reworded. `large_loads` is unchanged |
+| 978ecb93 | The flood of long conflict ranges was a known failure that demanded the quiet tenant's p99. It now passes without that demand. | **Weaker in part.** Its 95% of commits is now checked, but nothing bounds its p99. Demand that again, as a known failure over several seeds, like the bulky flood's |
+| 978ecb93 | The story of a monitor demanded that dear commits be paced beside a client that only reads. It now demands that they be quick. | **Weaker, by design.** The old demand pinned a known issue, and A8 now says "while others commit". The story of the pace has a client that commits, and is unchanged. Add one in which readers keep their latency beside such a flood |
+| 95c43dfd † | The client sends a commit that gave way up to six more times, over 34 ms. The two stories of the share of refused writes are unchanged, and count only the errors that the caller sees. | **Weaker in effect.** The last 34 ms of each spell of refusals no longer count, and shorter spells not at all. That can be 28 in a thousand or more, against bounds of 166 and 500. `pacing.md` still promises those shares for giving way. Count `Abort::Reserved` on hand-made commits, or use commits of over 32 kB, which are sent once |
+| 95c43dfd † | The unit test of penalties no longer adds up a connection's slow turns on different keys. That of a wide line moves the holder's keys to the line's start. That of seniority drops a claim that waits behind an older one's second key. | **Weaker in part.** The first and the last follow the new design, and a test of a crowd is added. But that of a wide line no longer shows that a key below the holder's own is free. Restore that case |
+| a90fe713 † | The credit for early reads doubles, and the unit test allows 4,000 unproven ones in 100,000, for 3,000. | **Weaker, by design,** and its message does not mention the test. The count goes from about 2,550 to 3,550, so the slack is the same. The other three bounds stay. Only the old credit restores 3,000. Bound the reads beyond the credit at 2,000, apart from the credit itself |
+| 978ecb93 | Seven floods check the quiet tenant's p99, for one. A flood must get over 100 transactions through, for 40. A hot key beside a lasting flood is no longer a known failure. Stories of surges are added. | Stricter. The known failure of bulky commits now needs one bad seed in eight. The surges demand 90% as a mean of three seeds, of a top rate that is well under what their nodes can do |
+| 31dec47d | The whole process of a crowd's controller is paused again, beside the stall, with the same times. S7 promises less. | Restores 90b48a47, as a known failure. The system is not fixed |
+| 7a2b76d5 | Every server must again get within a fifth of the mean reads of a hot range. | Restores the first half of dc37d837, as a known failure: the idlest gets 59%. Servers with time to spare still need not share them |
+| 2a2b4425 | Both large cases of the order team's model meet restarts and two bad disks again, in the suite too. A planted flaw must be found in the same way. | Restores 2d638c0f, on random histories from one fixed seed. That is a sample, and not every history |
+| cb9c6217, 0c73bf7c | Storage's two waits have their single mutants again, with a story in which the proxy's check does not help. The harness goes by the margin without snapshots. | Stricter. They restore be913954 and 2253598f |
+| 2266008f | The story of an upgraded folder now starts its node, so that its last check can fail. Three stories and a unit test are added. | Stricter |
+| 884fc822 † | The collector must free two thirds early, for a tenth. | Stricter |
+| 6f2a047e † | The check of Quillbox's shape takes 50,000 transactions, for 10,000. A save may have 12.75 to 13.75 mutations, for 13 to 14. | As strict in width, and it has no faults. The old lower bound was too near the mean of 13.25 for so few saves. A mean just under 13 now passes, and one just under 14 fails |
+| 15b304f6, 918c2629 | A quarter to a half of drawn scenarios get one more worker in each client, which makes bounded adds. The checker and the pipeline's model judge those. | As strict in older checks and counts of seeds. Those seeds get other schedules, but the scenarios of seeds kept for past bugs are as before. Only the new worker may meet a passed bound |
+| f8c52001 | In the new outside check of bounded adds, 4% of transactions read and write one key, where they only read. Its record is written first. | As strict, with the same checks |
+| cf812baf, 518c3de1, c313e6de, 0f20dfc1, e333d7f0, 7d3d3376, 86aad69c, 21adb563, 369f744e, 53199f49, 2246d342, 3dad9fe2, 2d6a3a98, cf6915b3, f0d8ce9c, 002cd9df, c1c6fec5, 3b655f26, 3b1c1111, and with † e1a06088, 834b9861, e1be18cb, 2c4d4cc1, bc74217f, 87e69391, c41d47cf, 7f6f6d23, 208e7036 and others | New stories, models, tests and mutants are added. Older ones follow new fields and moved code. | Only adds, or as strict |

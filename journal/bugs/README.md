@@ -31,6 +31,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [restart-hides-unread-parts](restart-hides-unread-parts.md) | A recovery that waited for bad blocks lost unfiled commits if the logs restarted quickly | fixed |
 | [silent-spare-doubles-gap](silent-spare-doubles-gap.md) | In a large cluster, losing the sequencer with the next spare pauses commits for 600 ms | open |
 | [slow-after-a-burst](slow-after-a-burst.md) | Wide transactions can settle at six times their calm latency | open |
+| [rival-failovers-unnamed](rival-failovers-unnamed.md) | Without a witness, failovers at both sites can drop a commit that `was_dropped` does not name | open |
 | [grown-timeout-returns-at-once](grown-timeout-returns-at-once.md) | After stalls, a second bad machine can pause commits for 3 s | open |
 | [assume-gone-splits-cluster](assume-gone-splits-cluster.md) | `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four | a limit |
 | [bad-rows-rebuild-for-ever](bad-rows-rebuild-for-ever.md) | Rows that are bad on every replica leave their nodes `REBUILDING` for ever | open |
