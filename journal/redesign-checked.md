@@ -85,7 +85,7 @@ The code was 90d2cada, and the machine was held for 57 minutes. One of its autho
 | Seven heavy recordings, on narrow and wide pipelines, with power cuts | Nothing lost or wrong |
 | All 63 scenarios that CI can draw, with 1.07 million commits of their recorder and the heavy runs' | 63 held. `exclude` was run twice, and **broke G1 in its first run,** with seed 830205724 |
 | The two long sweeps of `scripts/test-long`, and its mutant, `addressee-unchecked` | They pass, and it is caught |
-| Fresh seeds | 14,250 passed, and none failed. The aim was 50,000 |
+| Fresh seeds | 14,250 passed, and 5,000 more on another machine. None failed. The aim was 50,000 |
 | The full model check, of 121 tests | 118 pass. **[One fails](bugs/rival-failovers-unnamed.md).** The two of `pipeline::bounds` that judge adds had not ended after 13 minutes on half the cores each |
 
 In that run of `exclude`, all machines lost power, and three were destroyed within two seconds. Commits paused for 11 s, until the harness ran `confirm-start`. From its log, that is [the wait after a power cut](bugs/power-cut-waits-for-one-machine.md), which the scenario does not allow for.

@@ -25,7 +25,7 @@ Also fixed: a founder's replay onto an unmounted folder, a revocation that false
 
 | subject | done | not done |
 |---|---|---|
-| Room for the redesign | Crates by role, and one protocol. CI took 17 minutes 27 s on 32 cores at 208e7036, where the demo passed, and [takes 48 on eight](ci-time.md#on-eight-cores) | 20,000 fresh seeds on one commit: this one has about 15,000 |
+| Room for the redesign | Crates by role, and one protocol. CI took 17 minutes 27 s on 32 cores at 208e7036, and [takes 48 on eight](ci-time.md#on-eight-cores). The demo and 20,050 fresh seeds pass | Those seeds had the weaker check of item 6. This code's CI has not been timed on 32 cores |
 | The pipeline | The peak, with a p99 of 1.27 times the skeleton's, and 39.5 bytes a save at the sequencer. At 70%, six faults kept nine tenths of the rate, and the sequencer's left a gap of 444 ms. On one machine, 40 power cuts under floods lost nothing, and a backup stayed within 4 s beside slow workers | Item 4. The median is 1.54 times the skeleton's, for 1.5. After the sequencer's loss, p99 took four seconds. Power cuts at full size, and twice the machines. At 15,000 a second a small cluster's median is 19 to 33% above eca5f8b1's, for 20 to 31% less CPU |
 | Overload | One rule, with no collapse. Batch work gets the spare capacity, and prompt retries cost nothing. With 500,000 offered at full size, 295,000 were done | Item 7. The scenario `hostile`, crowds of handshakes, and large commits that outrun storage. Four floods of twelve can double a quiet tenant's p99 |
 | Storage | [A real store of 57 GB](terabyte.md) holds its rate within its memory, and serves 2.6 s after a kill. The index takes at most 2.3 kB a save. A client takes 17 MB for the map of 40 TB. In memory at 15,000 a second, a save costs the servers 343 µs, and the client 318 | Items 3 and 5. A paged-out index costs 1.7 to 1.85 times the CPU, for 1.5. The distributor's node takes up to 335 MB, for 200. A write's CPU grows with a server's ranges. Erasure coding |
@@ -41,7 +41,8 @@ The code is that of 90d2cada. Only documents have changed since.
 |---|---|
 | `.ci/run` on eight cores | nothing |
 | The checks of `scripts/test-long` | nothing |
-| 14,250 fresh seeds, and CI's 800 | none |
+| 19,250 fresh seeds, and CI's 800 | none |
+| `scripts/demo`, to a passed audit | nothing |
 | The 63 scenarios that CI can draw, and seven heavy recordings | **`exclude`,** in one run of two, by a pause of 11 s |
 | The full model check | **One of 121,** and two did not end |
 
