@@ -50,7 +50,7 @@ pub struct Machine {
     destroyed: Cell<bool>,
     /// The operator has declared it lost, or removed it, so it must not come back with its data.
     pub is_given_up: Cell<bool>,
-    /// Some node has confirmed the operator's declaration, and the cluster has no excuse for forgetting it.
+    /// Some node has confirmed the operator's declaration.
     pub is_declared_lost: Cell<bool>,
 }
 

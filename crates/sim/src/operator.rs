@@ -7,10 +7,7 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_client::{
-    Database,
-    admin::{self, SetAsideStore},
-};
+use ledgerline_client::{Database, admin};
 use ledgerline_protocol::{
     Trust,
     limits::COPIES,
@@ -39,15 +36,6 @@ pub struct Operator {
     latest: RefCell<(Duration, Result<Status, String>)>,
     /// When the cluster could last survive two failures, unless machines have been excluded since.
     last_whole: Cell<Option<Duration>>,
-    unstored: RefCell<Vec<Declaration>>,
-}
-
-/// A declaration of loss that the cluster may have only in memory.
-struct Declaration {
-    machine: Rc<Machine>,
-    began: Duration,
-    ended: Duration,
-    has_reached_all: bool,
 }
 
 impl Operator {
@@ -62,7 +50,6 @@ impl Operator {
             confirms_starts: Cell::new(true),
             cluster: cluster.clone(),
             last_whole: Cell::new(None),
-            unstored: RefCell::default(),
             latest: RefCell::new((Duration::ZERO, Err("status was never asked for".into()))),
         })
     }
@@ -93,7 +80,6 @@ impl Operator {
             let waiting_for = status.as_ref().ok().and_then(|status| status.waiting_for.clone());
             _ = self.latest.replace((asked, status.map_err(|error| format!("no status: {error}"))));
             tracing::debug!(complaint = self.complaint(), moving = self.shards_moving(), "status");
-            self.with_status(|status| self.review_declarations(asked, status));
             let is_whole = |status: &Status| {
                 status.failures_survivable_without_snapshots as usize == COPIES - 1
                     && status.configuration.excluded.is_empty()
@@ -124,40 +110,11 @@ impl Operator {
         }
     }
 
-    pub async fn declare_lost(&self, machine: &Rc<Machine>) -> Result<(), String> {
+    pub async fn declare_lost(&self, machine: &Machine) -> Result<(), String> {
         machine.is_given_up.set(true);
         let (file, name) = (self.cluster.file(), machine.name.clone());
-        let began = self.cluster.timeline().now();
         let told = untested::declare_lost(self.database.rpc(), &file, name).await;
-        let has_reached_all = told.map_err(|it| it.to_string())? >= self.cluster.nodes().len();
-        machine.is_declared_lost.set(true);
-        let (ended, mut unstored) = (self.cluster.timeline().now(), self.unstored.borrow_mut());
-        unstored.retain(|it| it.machine.id != machine.id);
-        unstored.push(Declaration { machine: machine.clone(), began, ended, has_reached_all });
-        Ok(())
-    }
-
-    /// Until the cluster has stored a declaration, a node that has missed it or has restarted may make it void.
-    /// The operator is then prepared to repeat it. Any other must hold for good.
-    fn review_declarations(&self, asked: Duration, status: &Status) {
-        if !status.nodes.iter().any(|node| node.roles.contains(&Role::Controller)) {
-            return;
-        }
-        let has_read_lists = self.complaint().is_none() && status.waiting_for.is_none();
-        self.unstored.borrow_mut().retain(|it| {
-            if asked < it.ended || status.declared_lost.contains(&it.machine.name) {
-                return true;
-            }
-            let expected = SetAsideStore::unasked(status);
-            if !it.machine.nodes.iter().any(|node| expected.contains_key(&node.address)) {
-                return !has_read_lists;
-            }
-            if !it.has_reached_all || self.cluster.machines_stopped_since(it.began) > 0 {
-                tracing::info!(machine = ?it.machine, "a declaration was forgotten before it was stored");
-                it.machine.is_declared_lost.set(false);
-            }
-            false
-        });
+        told.map(|_| machine.is_declared_lost.set(true)).map_err(|error| error.to_string())
     }
 
     /// Whether more has gone wrong than the promise of progress covers. If not, it applies once the
