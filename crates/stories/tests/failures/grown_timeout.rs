@@ -248,3 +248,21 @@ fn a_controller_that_stalls_as_most_machines_do_is_not_taken_for_down() {
         assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
     });
 }
+
+/// Known issue: grown-timeout-returns-at-once.
+#[test]
+#[should_panic(expected = "commits paused for")]
+fn a_sequencer_that_freezes_just_after_an_election_does_not_get_the_grown_timeout() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        freeze_in_turns(cluster, story).await;
+        cluster.sleep(6 * SECOND).await;
+        assert!(status(story).await.failure_timeout > 2 * SECOND, "the timeout has shrunk again");
+        cluster.take_down(&controller(cluster, story).nodes[0]);
+        cluster.sleep(3 * SECOND / 2).await;
+        story.commit().await;
+        let began = cluster.timeline().now();
+        Misbehaviour::Pause.during(cluster, &front(cluster, story), story.commit()).await;
+        let pause = cluster.timeline().now() - began;
+        assert!(pause < 2 * SECOND, "commits paused for {pause:?}");
+    });
+}
