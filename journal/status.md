@@ -11,7 +11,7 @@
    Admission also [passes a disk's stalls on to readers](stalls-beyond-memory.md), whose p99 is then 53 to 170 ms, for 10 to 12.
 4. **No run at full size has this code.** The budget of machines was spent. The backup's fix and the probes' new connections have run on at most 34 nodes of one machine. The peak's machines had a core more than those of eca5f8b1's run.
 5. **One host misses its tail under real conditions.** [The disk binds](stalls-beyond-memory.md) at about 14,800 saves a second, and slows every 34 s. No rate held a p99 of 25 ms for ten minutes: 10,000 had 496 ms.
-6. **Two failed seeds pass only because their check was weakened** (405b7300). [A declaration of loss](bugs/declared-lost-is-forgotten.md) can still be forgotten before it is stored. Nothing is lost by that. Other weaker tests are in bold below.
+6. **About one run of CI in sixteen can fail,** since [a declaration of loss](bugs/declared-lost-is-forgotten.md) can still be forgotten before it is stored, in about one fresh seed in 13,000. Nothing is lost by that. The check that excused it is undone.
 7. **Overload.** [The one rule](one-admission-rule.md) gets 79 to 92% of the top rate, for an aim of 90, with more code than before. At full size, twice the peak got three machines blamed. The failure detector is not one rule, and nothing moves a starved sequencer.
 8. **Wide transactions no longer collapse after a burst, but do not come back either:** [4,165 of 5,000 a second](contention.md#the-window-on-a-quiet-machine), for about 500. With a `max_retry_delay` they still collapse. `slow_job_never_commits` and `hot_key_starves_in_busy_client` are not fixed.
 9. **Tests that can fail by chance.** The scenario `exclude` [failed one run of two](redesign-checked.md#the-final-code), and `auto` fails on slow machines. `--wide --seed 13881297584031` failed at 6002e73c, for no known cause.
@@ -25,7 +25,7 @@ Also fixed: a founder's replay onto an unmounted folder, a revocation that false
 
 | subject | done | not done |
 |---|---|---|
-| Room for the redesign | Crates by role, and one protocol. CI took 17 minutes 27 s on 32 cores at 208e7036, and [takes 48 on eight](ci-time.md#on-eight-cores). The demo and 20,050 fresh seeds pass | Those seeds had the weaker check of item 6. This code's CI has not been timed on 32 cores |
+| Room for the redesign | Crates by role, and one protocol. CI took 17 minutes 27 s on 32 cores at 208e7036, and [takes 48 on eight](ci-time.md#on-eight-cores). The demo and 20,050 fresh seeds pass | Those seeds had a weaker check, which is now undone: see item 6. This code's CI has not been timed on 32 cores |
 | The pipeline | The peak, with a p99 of 1.27 times the skeleton's, and 39.5 bytes a save at the sequencer. At 70%, six faults kept nine tenths of the rate, and the sequencer's left a gap of 444 ms. On one machine, 40 power cuts under floods lost nothing, and a backup stayed within 4 s beside slow workers | Item 4. The median is 1.54 times the skeleton's, for 1.5. After the sequencer's loss, p99 took four seconds. Power cuts at full size, and twice the machines. At 15,000 a second a small cluster's median is 19 to 33% above eca5f8b1's, for 20 to 31% less CPU |
 | Overload | One rule, with no collapse. Batch work gets the spare capacity, and prompt retries cost nothing. With 500,000 offered at full size, 295,000 were done | Item 7. The scenario `hostile`, crowds of handshakes, and large commits that outrun storage. Four floods of twelve can double a quiet tenant's p99 |
 | Storage | [A real store of 57 GB](terabyte.md) holds its rate within its memory, and serves 2.6 s after a kill. The index takes at most 2.3 kB a save. A client takes 17 MB for the map of 40 TB. In memory at 15,000 a second, a save costs the servers 343 µs, and the client 318 | Items 3 and 5. A paged-out index costs 1.7 to 1.85 times the CPU, for 1.5. The distributor's node takes up to 335 MB, for 200. A write's CPU grows with a server's ranges. Erasure coding |
@@ -35,7 +35,7 @@ Also fixed: a founder's replay onto an unmounted folder, a revocation that false
 
 ## What the code has passed
 
-The code is that of 90d2cada. Only documents have changed since.
+These ran on 90d2cada. Since then only documents and two fault tests have changed. **No full run has followed those two.**
 
 | check | failed |
 |---|---|
@@ -50,7 +50,7 @@ The mutant `races-every-check-whole` had survived. A new story catches it. `scri
 
 ## Changes to fault tests
 
-A second reader read the changes after 6002e73c, and 0c992b3e and cede0ed9, and ran none.
+A second reader read the changes after 6002e73c, and 0c992b3e and cede0ed9, and ran none. **405b7300 has since been reverted, and the story that 90d2cada removed is back as a known failure,** with no second reading.
 
 | commit | change | verdict |
 |---|---|---|
@@ -74,5 +74,5 @@ A second reader read the changes after 6002e73c, and 0c992b3e and cede0ed9, and 
 1. The rival failovers, and the two models that did not end.
 2. The closed loops that lost a third: switch off stretched rounds, and then admission. Keep a disk's stalls from readers.
 3. At full size: the backup's lag, power cuts, and then twice the machines. Blame no machine for packets that an overload has cost it.
-4. Make a declaration of loss last, and restore its check. Restore the other weaker tests, and the story that 90d2cada removed.
+4. Make a declaration of loss last. Restore the older weaker tests.
 5. Let capped delays wait in the window of retries. Run every mutant.

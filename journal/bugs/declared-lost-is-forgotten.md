@@ -16,8 +16,8 @@ Nodes pass declarations on among themselves only until the next generation.
 So one change of controller was enough, with no restart. It now keeps the declaration while a stored list names the machine, or is unread.
 The test is `a_declaration_outlives_a_controller_that_has_yet_to_store_it`.
 
-**The simulator's check was changed,** and that is why both seeds pass. It took every declaration as lasting. It now allows a repeat if the machine is expected again before any status has shown the declaration stored,
-and a node has missed the command or has stopped since. That is weaker in that window. `a_declaration_outlives_the_election_of_a_node_that_has_restarted_since` holds the old demand, as a known failure.
+**The simulator's check takes every declaration as lasting,** so about one fresh seed in 13,000 can fail, and one run of CI in sixteen. 405b7300 allowed a repeat of the command, which was weaker, and is undone.
+`a_declaration_outlives_the_election_of_a_node_that_has_restarted_since` shows the bug, as a known failure.
 
 | option | why not |
 |---|---|
